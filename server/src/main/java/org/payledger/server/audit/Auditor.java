@@ -60,6 +60,7 @@ public final class Auditor implements AutoCloseable {
                 .description("How far the audit of this node's replicas is behind").register(registry);
         Gauge.builder("payledger.audit.findings", () -> status().findings().size())
                 .description("What the audit has found wrong on this node").register(registry);
+        recallFindings(site.localShards());
         rest();
         comparisons.scheduleWithFixedDelay(this::compare, COMPARISON.toMillis(), COMPARISON.toMillis(),
                 TimeUnit.MILLISECONDS);
@@ -106,10 +107,7 @@ public final class Auditor implements AutoCloseable {
     private void round() {
         List<Integer> shards = site.localShards();
         watches.keySet().stream().filter(shard -> !shards.contains(shard)).toList().forEach(this::forget);
-        for (int shard : shards) {
-            kept.computeIfAbsent(shard, _ -> new KeptFindings(site.findingsFile(shard), watch(shard).findings()));
-            site.suspect(shard, watch(shard).findings().blamesOwn());
-        }
+        recallFindings(shards);
         long led = shards.stream().filter(site::leads).count();
         for (int shard : shards) {
             watch(shard).shareNotes(NOTES_BYTES, led);
@@ -144,6 +142,13 @@ public final class Auditor implements AutoCloseable {
         desk.dropAbandoned();
         pace.ended(watches.values().stream().mapToDouble(Watch::takeFullness).max().orElse(0));
         rest();
+    }
+
+    private void recallFindings(List<Integer> shards) {
+        for (int shard : shards) {
+            kept.computeIfAbsent(shard, _ -> new KeptFindings(site.findingsFile(shard), watch(shard).findings()));
+            site.suspect(shard, watch(shard).findings().blamesOwn());
+        }
     }
 
     private void forget(int shard) {

@@ -134,6 +134,7 @@ final class Inspection {
             keys = new KeyCheck(surelyRetainedAfter(keyHorizon), scratch("keys"));
             Rights rights = new Rights(site, findings, true);
             Pass pass = new Pass(findings, rights, patiently(() -> site.checkFiles(shard).join()), sample,
+                    Pass.URGENT_BYTES,
                     history ? new ArchivedRecords(site) : null,
                     (_, position, time, cause) -> keys.observe(position, time, cause));
             for (boolean complete = false; !complete;) {

@@ -24,17 +24,19 @@ import org.payledger.storage.ViewTakenBack;
  */
 final class Pass {
     private static final int RECORDS_PER_CLOCK_READING = 1024;
+    /** Each of these may need several reads of the disk. */
+    private static final int WHOLE_RECORDS_PER_CLOCK_READING = 32;
     /** Bounds the memory that naming takes. */
     private static final int MAX_NAMED_SLOTS = 64;
-    /** A node has no more passes at work than cores. */
-    private static final long RUNNING_BALANCES_BYTES = Runtime.getRuntime().maxMemory() / 8
-            / Runtime.getRuntime().availableProcessors();
+    /** For each pass that somebody waits for. A node has no more of those at work than cores. */
+    static final long URGENT_BYTES = Runtime.getRuntime().maxMemory() / 8 / Runtime.getRuntime().availableProcessors();
 
     private final Findings findings;
     private final Rights rights;
     private final Definitions definitions;
 
     private final FileCheck files;
+    private final long wholeUpTo;
     private final Sweep sweep;
     private final JournalReader.Observer observer;
     private final @Nullable ArchivedRecords history;
@@ -59,19 +61,22 @@ final class Pass {
     /**
     * The observer sees each transaction once.
     *
+    * @param mostBytes for its {@link RunningBalances}
     * @param history null to start from the closing sums of what has left the nodes
     */
-    Pass(Findings findings, Rights rights, FileCheck files, Sample sample, @Nullable ArchivedRecords history,
+    Pass(Findings findings, Rights rights, FileCheck files, Sample sample, long mostBytes,
+            @Nullable ArchivedRecords history,
             JournalReader.Observer observer) {
         this.history = history;
         this.findings = findings;
         this.rights = rights;
         this.files = files;
+        wholeUpTo = sample.wholeUpTo();
         stored = new StoredAccount(findings);
         definitions = new Definitions(findings, sample);
         Sequels sequels = new Sequels(findings, sample);
-        balances = new RunningBalances(sample.wholeUpTo(), RUNNING_BALANCES_BYTES, this::position);
-        this.sweep = new Sweep(new Marks(findings, sample, balances), sequels);
+        balances = new RunningBalances(wholeUpTo, mostBytes, this::position);
+        this.sweep = new Sweep(new Marks(findings, sample, balances), sequels, wholeUpTo);
         this.observer = (view, position, time, cause) -> {
             if (position <= observed) return;
             sequels.checkRecord(view, position, cause);
@@ -143,7 +148,8 @@ final class Pass {
     private boolean checkBalances(StoreReader view, long deadlineNanos) {
         if (second == null) {
             if (!balances.load(view, deadlineNanos)) return false;
-            if (!read(first, view, balances.beside(sketch), deadlineNanos)) return false;
+            Figure.Sink sink = balances.beside(sketch);
+            if (!readWholePart(view, sink, deadlineNanos) || !read(first, view, sink, deadlineNanos)) return false;
             definitions.conclude();
             compareSlots(view, deadlineNanos);
             if (nextSlot < SlotMap.SLOTS) return false;
@@ -163,6 +169,16 @@ final class Pass {
         tallies = new Tallies(suspects::get);
         second = JournalReader.after(0, findings.fresh());
         name(view, counted);
+        return true;
+    }
+
+    /** The part that gets every check does not grow, so there is no rate of writing to gain on. */
+    private boolean readWholePart(StoreReader view, Figure.Sink sink, long deadlineNanos) {
+        while (first.position() < wholeUpTo) {
+            long next = Math.min(wholeUpTo, first.position() + WHOLE_RECORDS_PER_CLOCK_READING);
+            if (first.readTo(view, next, sink)) break;
+            if (System.nanoTime() - deadlineNanos >= 0) return false;
+        }
         return true;
     }
 

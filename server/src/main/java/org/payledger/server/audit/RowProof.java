@@ -56,7 +56,7 @@ public final class RowProof implements Proof.Check, Findings.Subjects {
     private Queue<Stage> begin(StoreReader view) {
         var results = new ResultCheck(findings.shard(), rules, view, found);
         var pass = new Pass(findings, new Rights(null, findings, true), _ -> true,
-                new Sample(0, 0, view.lastPosition()),
+                new Sample(0, 0, view.lastPosition()), Pass.URGENT_BYTES,
                 null, results::observe);
         return new ArrayDeque<>(List.of(pass::advance, results::advance, claims::advance));
     }

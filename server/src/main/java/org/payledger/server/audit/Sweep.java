@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import org.payledger.ledger.shard.state.HotReader;
+import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.shard.state.ThawedKeys;
 import org.payledger.ledger.store.Table;
 
@@ -16,17 +17,19 @@ final class Sweep {
     private final Queue<Table> tables = new ArrayDeque<>(List.of(Table.MARKS, Table.STATES, Table.THAWED));
     private final Marks marks;
     private final Sequels sequels;
+    private final long wholeUpTo;
     private byte[] cursor = FIRST;
     private long rows;
 
-    Sweep(Marks marks, Sequels sequels) {
+    Sweep(Marks marks, Sequels sequels, long wholeUpTo) {
+        this.wholeUpTo = wholeUpTo;
         this.sequels = sequels;
         this.marks = marks;
     }
 
     /**
      * Works until about a deadline, by {@link System#nanoTime}, but reads a row for each new record at least, so that
-     * it gains on a growing table. Marks are few and slow, and get no such allowance.
+     * it gains on a growing table. Marks and the rows that get every check are slow, and get no such allowance.
      * Returns whether every table has been read.
      */
     boolean advance(HotReader view, long newRecords, long deadlineNanos) {
@@ -36,7 +39,9 @@ final class Sweep {
             boolean ofThawed = table == Table.THAWED;
             boolean[] late = {false};
             view.scan(table, view.catalogue.firstKept(table, cursor), (key, value) -> {
-                late[0] = ++rows % ROWS_PER_CLOCK_READING == 0 && (ofMarks || rows > least)
+                boolean isSlow = ofMarks
+                        || (key.length >= RowKeys.POSITION_BYTES && RowKeys.leadingPosition(key, 0) <= wholeUpTo);
+                late[0] = ++rows % ROWS_PER_CLOCK_READING == 0 && (isSlow || rows > least)
                         && System.nanoTime() - deadlineNanos >= 0;
                 if (late[0]) return false;
                 if (ofMarks) marks.check(view, key, value);

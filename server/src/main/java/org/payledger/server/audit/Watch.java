@@ -27,6 +27,8 @@ final class Watch implements AutoCloseable {
     private static final int SUSPICION_FACTOR = 10;
 
     private static final int MOST_NOTES_BYTES = 48 << 20;
+    /** For the thorough scrubs of all the node's replicas. */
+    private static final long THOROUGH_BYTES = Runtime.getRuntime().maxMemory() / 64;
 
     /** A guess at the share of their space that dropped notes would have taken. */
     private static final double OVERFLOWED = 2;
@@ -48,6 +50,8 @@ final class Watch implements AutoCloseable {
     private @Nullable JournalReader tail;
 
     private @Nullable Pass scrub;
+    /** The scrub of a long journal takes samples, so that it ends soon. This one takes none, and may outlast many of those. */
+    private @Nullable Pass thorough;
     private CompletableFuture<?> logCheck = CompletableFuture.completedFuture(true);
     private long scrubMark;
     private long scrubDueNanos = System.nanoTime();
@@ -99,8 +103,16 @@ final class Watch implements AutoCloseable {
         try (view) {
             meters.audit(() -> followUnlessEvicted(new HotReader(view)));
             auditedNanos = takenNanos;
-            meters.scrub(() -> scrub(view, scrubNanos));
+            meters.scrub(() -> scrubBoth(view, scrubNanos));
         }
+    }
+
+    /** The quicker one goes first, since it is the one that tests the files. */
+    private boolean scrubBoth(StoreView view, long budgetNanos) {
+        long share = scrub != null && thorough != null ? budgetNanos / 2 : budgetNanos;
+        boolean complete = scrub(view, share);
+        if (!complete && thorough != null && thorough.advance(view, System.nanoTime() + share)) thorough = null;
+        return complete;
     }
 
     /** A replica that was away may have been given a checkpoint without the records that come next. A scrub covers those. */
@@ -152,7 +164,7 @@ final class Watch implements AutoCloseable {
         if (scrub == null) {
             if (now - scrubDueNanos < 0) return false;
             scrub = new Pass(findings, rights, site.checkFiles(findings.shard()).join(),
-                    new Sample(site.sampledRecords(), 0, 0), null, (_, _, _, _) -> {});
+                    new Sample(site.sampledRecords(), 0, 0), 0, null, (_, _, _, _) -> {});
             scrubMark = findings.mark();
             logCheck = site.checkLog(findings.shard()).thenAccept(damage -> damage.ifPresent(findings::addLogDamage));
             scrubDueNanos = now + SCRUB_PERIOD.toNanos();
@@ -167,6 +179,10 @@ final class Watch implements AutoCloseable {
         findings.clearUnconfirmed(scrubMark, SCRUBBED);
         broken = scrub.broken();
         scrub = null;
+        if (thorough == null && view.lastPosition() >= site.sampledRecords()) {
+            thorough = new Pass(findings, rights, _ -> true, new Sample(0, 0, view.lastPosition()),
+                    THOROUGH_BYTES / Math.max(1, site.localShards().size()), null, (_, _, _, _) -> {});
+        }
         return true;
     }
 
@@ -181,6 +197,7 @@ final class Watch implements AutoCloseable {
     /** Drops the scrub that is under way, and begins another in the next round. */
     void restartScrub() {
         scrub = null;
+        thorough = null;
         scrubDueNanos = System.nanoTime();
     }
 

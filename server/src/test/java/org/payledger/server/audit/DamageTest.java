@@ -253,6 +253,26 @@ class DamageTest extends DamageScript {
     }
 
     @Test
+    void theScrubOfALongJournalLeavesNothingToASampleEither() {
+        rig.hasLongJournals = true;
+        Row mark = someRowOf(Table.MARKS);
+        change(1, mark.shard(),
+                store -> store.put(Table.MARKS, mark.key(), Codec.of(Exact.class).encode(Exact.valueOf(1))));
+        change(2, disputed.shard(), store -> store.delete(Table.STATES, stateOf(disputed)));
+        assertThat(scrubInShortRounds(rig.nodes.get(1), mark.shard())).map(Finding::kind).contains(Kind.BALANCE);
+        assertThat(scrubInShortRounds(rig.nodes.get(2), disputed.shard())).map(Finding::kind).contains(Kind.STATE);
+        assertThat(scrubInShortRounds(rig.nodes.get(0), mark.shard())).isEmpty();
+    }
+
+    private static List<Finding> scrubInShortRounds(Rig.Node node, int shard) {
+        try (Watch watch = new Watch(node, node.findings(shard), new Meters(new SimpleMeterRegistry()))) {
+            for (int round = 0; round < 1000; round++)
+                watch.round(node.view(shard).join(), 0, Duration.ofMillis(5).toNanos());
+            return watch.allFindings();
+        }
+    }
+
+    @Test
     void aFindingOutlivesARestartUntilAScrubNoLongerFindsIt() throws InterruptedException {
         Rig.Node node = rig.nodes.get(1);
         int shard = reversed.shard();
@@ -263,6 +283,9 @@ class DamageTest extends DamageScript {
         // A scrub that gets no view stands for one that has hours to go.
         node.behind = true;
         node.suspected.clear();
+        try (Auditor _ = new Auditor(node, node, new SimpleMeterRegistry())) {
+            assertThat(node.suspected).as("before the first round").containsEntry(shard, true);
+        }
         auditUntil(node, auditor -> node.suspected.getOrDefault(shard, false)
                 && auditor.status().findings().stream().anyMatch(finding -> finding.kind() == Kind.STATE));
 
