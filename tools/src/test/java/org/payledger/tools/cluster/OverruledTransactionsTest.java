@@ -83,6 +83,24 @@ class OverruledTransactionsTest {
 
             Path list = cluster.nodes().directory(0).data().resolve("taken-over/shard-0.jsonl");
             assertThat(linesOf(list)).singleElement().asString().contains(lost);
+
+            // The operator gives the new cluster up, and later has another take over, which lacks nothing.
+            Disk.deleteTree(dir.resolve("new"));
+            for (Path file : Disk.filesUnder(archive)) {
+                if (file.getFileName().toString().startsWith("taken-over-by-")) Files.delete(file);
+            }
+            payOut(ledger, "later");
+            Instant later = ledger.snapshot().asOf();
+            cluster.awaitStatus(status -> Instant
+                    .parse(status.at("/archive/restorable_until").stringValue(Instant.EPOCH.toString()))
+                    .isAfter(later));
+            cluster.nodes().stop(0);
+            assertThat(TestCluster.command("restore", "--take-over", "--from", archive.toString(), "--dir",
+                    dir.resolve("newer").toString(), "127.0.0.1:" + LocalCluster.freePorts(2)).status()).isZero();
+            cluster.nodes().start(0);
+            for (int left = 300; left > 0 && Files.exists(list); left--)
+                Thread.sleep(100);
+            assertThat(list).as("the list of the first takeover").doesNotExist();
         }
     }
 
