@@ -230,7 +230,10 @@ public record ClusterStatus(String version, int clusterVersion, int node, long m
         List<Integer> benched = Optional.ofNullable(leading).map(NodeReport.Replica::benched).orElse(List.of());
         Map<Integer, NodeReport.Replica> chosen = new TreeMap<>();
         // The leader may be the one that stops, so the others must hear each other too. Of two that do not, the first counts.
-        Stream.concat(Stream.ofNullable(leader), voters.stream()).distinct()
+        // A node with a problem, such as an expired certificate, comes last, since that is the one to stop.
+        Comparator<Integer> troubledLast = Comparator
+                .comparing(voter -> reports.containsKey(voter) && !reports.get(voter).problems().isEmpty());
+        Stream.concat(Stream.ofNullable(leader), voters.stream().sorted(troubledLast)).distinct()
                 .filter(voter -> voters.contains(voter) && !benched.contains(voter))
                 .forEach(voter -> Optional.ofNullable(reports.get(voter)).filter(NodeReport::ready)
                         .flatMap(report -> report.replicaOf(shard))

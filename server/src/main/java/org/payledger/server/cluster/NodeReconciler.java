@@ -247,7 +247,7 @@ public final class NodeReconciler {
                 inquests);
         var reconciler = new ShardReconciler(node, shard, host.replica());
         tended.put(shard, new Tended(reconciler, new Chore(loop, "tend shard " + shard, PERIOD,
-                () -> reconciler.tend(!host.fitness().isAtFault()))));
+                () -> reconciler.tend(!host.fitness().shouldGiveWay()))));
     }
 
     private CompletableFuture<Void> delete(int shard) {

@@ -21,6 +21,7 @@ public final class Fitness {
     private final Loop loop;
     private final Proof proof;
     private volatile boolean suspect;
+    private volatile boolean isShunned;
 
     Fitness(Replica<?> replica, CrossCheck crossCheck, ReplyVerifier polls, MergeWatch merges, SoundTime soundTime,
             Loop loop, Proof proof) {
@@ -39,6 +40,16 @@ public final class Fitness {
         suspect = hasFinding;
     }
 
+    /** Says whether no peer can connect to this node anew. One that restarts could then not follow it. */
+    public void shun(boolean isUnreachable) {
+        isShunned = isUnreachable;
+    }
+
+    /** Whether it should lead only while no other replica is fit to. */
+    public boolean shouldGiveWay() {
+        return isShunned || isAtFault();
+    }
+
     /** See {@link Proof#whenProved}. */
     public void whenProved(Runnable task) {
         loop.execute(() -> proof.whenProved(task));
@@ -52,12 +63,12 @@ public final class Fitness {
     /** After a forced quorum a copy may lead as the sole source, and would then stop the shard until it had checked its rows. */
     public boolean isReadyToLead() {
         ReplicaStatus status = replica.status();
-        return status.caughtUp() && isTrusted()
+        return status.caughtUp() && isTrusted() && !isShunned
                 && (status.forcedQuorums() == 0 || !replica.origin().isCopy() || proof.prepare());
     }
 
-    /** Whether this replica should give up the lead. An open dispute is no reason, since the heir may be the one that is wrong. */
-    public boolean isAtFault() {
+    /** Whether this replica is known to be wrong or unwell. An open dispute is no reason, since the heir may be the one that is wrong. */
+    private boolean isAtFault() {
         return suspect || !proof.wrongRows().isEmpty() || polls.wasOutvoted() || replica.isDamaged()
                 || merges.problem() != null;
     }

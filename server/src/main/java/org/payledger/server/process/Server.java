@@ -143,6 +143,10 @@ public final class Server implements AutoCloseable {
         var clockCheck = new ClockCheck(node.background().gateway(), TimeDaemon::read);
         keep(new Chore(first, "check the clocks", Duration.ofSeconds(1),
                 () -> clockCheck.round(hosts.all().stream().filter(ShardHost::leads).map(ShardHost::number).toList())));
+        keep(new Chore(first, "give way if the certificate has expired", Duration.ofSeconds(1), () -> {
+            hosts.all().forEach(host -> host.fitness().shun(!expiry.problems(Instant.now()).isEmpty()));
+            return Chore.DONE;
+        }));
         var census = new Census(environment.network(), this::report);
         Routes routes = operatorsRoutes(first, census);
         var clusterTime = new DoubtedTime(node.cluster().gossip()::clockMicros, node.cluster().gossip()::doubtedMicros,

@@ -3,6 +3,7 @@ package org.payledger.server.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -13,6 +14,7 @@ import org.payledger.server.api.Contract;
 import org.payledger.server.cluster.NodeReport.Replica;
 import org.payledger.server.config.ConfigFiles;
 import org.payledger.server.http.Response;
+import org.payledger.server.process.CertificateExpiry;
 
 class StopCheckTest {
     private static final ClusterMap THREE = Clusters.founded(3, 3, 1, 3);
@@ -88,6 +90,20 @@ class StopCheckTest {
                 _ -> new Replica(0, Phase.LEADING, 5, 10, null, List.of(0, 1, 2), 0, List.of(2), List.of()));
         assertThat(check(status, 1).safe()).isFalse();
         assertThat(check(status, 2).safe()).isTrue();
+    }
+
+    /** Its connections live on, but a peer that has restarted cannot make one. */
+    @Test
+    void aNodeWhoseCertificateHasExpiredCanStopThoughAnotherHasRestarted() {
+        List<NodeReport> reports = new ArrayList<>(reports(THREE));
+        List<Integer> voters = List.of(0, 1, 2);
+        reports.set(1, Clusters.report(1, 0,
+                List.of(new Replica(0, Phase.FOLLOWING, 5, 10, null, voters, 0, List.of(), List.of(2))))
+                .withCluster(new CertificateExpiry(Instant.EPOCH).problems(Instant.MAX), 0, 0, null, null));
+        reports.set(2, Clusters.report(2, 0,
+                List.of(new Replica(0, Phase.FOLLOWING, 5, 10, null, voters, 0, List.of(), List.of(1)))));
+        assertThat(check(status(THREE, reports), 1).reasons()).isEmpty();
+        assertThat(check(status(THREE, reports), 0).safe()).as("the node that both hear").isFalse();
     }
 
     @Test
