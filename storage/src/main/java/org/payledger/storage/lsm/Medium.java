@@ -1,10 +1,10 @@
 package org.payledger.storage.lsm;
 
-import com.sun.nio.file.ExtendedOpenOption;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystems;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 
@@ -17,13 +17,18 @@ interface Medium {
     /** Reads past the cache. */
     Medium DIRECT = (file, offset, into) -> {
         if (!file.getFileSystem().equals(FileSystems.getDefault())) throw new IOException("not a disk's file");
-        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.READ, ExtendedOpenOption.DIRECT)) {
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.READ, directOption())) {
             channel.read(into, offset);
-        } catch (UnsupportedOperationException | IllegalArgumentException e) {
+        } catch (ReflectiveOperationException | UnsupportedOperationException | IllegalArgumentException e) {
             throw new IOException(e);
         }
     };
 
     /** Reads once, up to the file's end. The offset and the buffer's room are multiples of {@link #ALIGNMENT}. */
     void read(Path file, long offset, ByteBuffer into) throws IOException;
+
+    /** It is no part of the standard, so a runtime may lack it. */
+    private static OpenOption directOption() throws ReflectiveOperationException {
+        return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+    }
 }
