@@ -69,7 +69,7 @@ final class DivergenceTest extends DivergenceScript {
         Function<String, Outcome<Recorded>> pay = id -> call(
                 gateway -> gateway.submit(id, new Order.Transfer("funding:USD", id, 1, "USD", large)));
         long before = ((Outcome.Applied<Recorded>) pay.apply("ann")).value().time();
-        ids.forEach(pay::apply);
+        assertThat(ids.stream().map(pay).toList()).allMatch(Outcome.Applied.class::isInstance);
         for (int node : cluster.ids())
             cluster.demand("a checkpoint", host(node).replica().checkpoint()::isDone);
         List<Balance> right = call(gateway -> gateway.balances(before, null, 1000)).data();
