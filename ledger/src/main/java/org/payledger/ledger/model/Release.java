@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record Release(long amount, List<Suspect> suspects) {
     public static final Release NONE_KNOWN = new Release(0, List.of());
+    /** The capture is known to have made none. No refund has the empty id. */
+    public static final Release NONE_MADE = new Release(0, List.of(new Suspect("", Proof.CERTAIN)));
 
     private static final int MOST_SUSPECTS = 16;
 
@@ -61,7 +63,8 @@ public record Release(long amount, List<Suspect> suspects) {
         return id.startsWith("re_") || id.startsWith("pyr_");
     }
 
+    /** Whether it is known which refund it is, or that there is none. */
     public boolean isKnown() {
-        return suspects.stream().anyMatch(one -> one.proof != Proof.NONE);
+        return suspects.stream().anyMatch(one -> one.proof != Proof.NONE && (amount == 0 || !one.id.isEmpty()));
     }
 }

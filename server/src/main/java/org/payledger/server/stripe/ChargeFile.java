@@ -309,11 +309,17 @@ final class ChargeFile {
 
     private Release release(Adjustments verdicts) {
         List<Adjustment> reports = all().stream().filter(verdicts::isTakenForRelease).toList();
+        if (reports.isEmpty() && state.restWasNotRefunded()) return Release.NONE_MADE;
         if (reports.isEmpty())
             return verdicts.lacksRelease() ? new Release(state.rest(), List.of()) : Release.NONE_KNOWN;
         return Release.of(reports.getFirst().amount(),
                 reports.stream().flatMap(one -> Stream.of(one.id(), one.request())
                         .filter(not(String::isEmpty)).map(name -> new Release.Suspect(name, verdicts.proofOf(one)))));
+    }
+
+    /** The notice of its partial capture, with what is known of the release. */
+    Notice.Captured partialCapture() {
+        return new Notice.Captured(charge(state.currency()).with(release(adjustments())));
     }
 
     /** Whether the ledger has not heard of some refund that released all or part of the charge. */

@@ -184,6 +184,10 @@ record ChargeState(String currency, long amount, long captured, long created, St
         return release == Release.LIKELY || release == Release.CERTAIN;
     }
 
+    boolean restWasNotRefunded() {
+        return release == Release.NONE || release == Release.NONE_AFTER_SEVERAL_CAPTURES;
+    }
+
     Optional<Notice> notice(Charge charge) {
         if (failed()) return Optional.of(new Notice.Failed(charge));
         if (stage == Stage.AUTHORIZED || lacksTotal()) return Optional.empty();

@@ -1,15 +1,21 @@
 package org.payledger.server.stripe;
 
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.janitor.FailedCharges;
 import org.payledger.ledger.model.Charge;
+import org.payledger.ledger.model.Notice;
+import org.payledger.ledger.model.PaymentView;
+import org.payledger.ledger.model.Release;
+import org.payledger.server.api.Notification;
 import org.payledger.server.routing.BackgroundGateway;
 
 /**
  * Lists what Stripe paid out of the charges that failed before cluster version 5. Release 0.4.0 kept such a refund in the
  * charge's file alone, if it had heard of the failure first. No notice is sent, so a recorded refund goes on counting.
+ * It also tells the ledger what the file knows of the release of a partial capture from before version 7.
  */
 public final class OldCharges implements FailedCharges {
     private final ChargeFiles files = new ChargeFiles();
@@ -26,5 +32,29 @@ public final class OldCharges implements FailedCharges {
         return CompletableFuture.runAsync(
                 () -> docket.review(charge, standing -> standing.stream().filter(Complaints::isPaidOut).toList()),
                 Thread::startVirtualThread).whenCompleteAsync((_, _) -> {}, thread);
+    }
+
+    @Override
+    public CompletableFuture<Void> tellOfRelease(Gateway gateway, PaymentView payment) {
+        Charge charge = payment.charge();
+        if (charge == null || charge.captured() == 0 || charge.captured() >= charge.amount())
+            return CompletableFuture.allOf();
+        var ledger = new BackgroundGateway(gateway, thread);
+        return CompletableFuture.runAsync(() -> {
+            ChargeFile file = files.open(ledger, charge.account(), charge.id()).file;
+            Notice.Captured notice = file.partialCapture();
+            if (!file.payment.isEmpty() && file.state.holdsMoney() && file.state.captured() == charge.captured()
+                    && clears(Objects.requireNonNull(notice.charge().release()), payment)) {
+                ledger.call(new Notification(file.payment, false, notice)::deliver).join();
+            }
+        }, Thread::startVirtualThread).whenCompleteAsync((_, _) -> {}, thread);
+    }
+
+    /** Only an event takes a release back that the payment has counted, so one that it may have stays listed. */
+    private static boolean clears(Release release, PaymentView payment) {
+        return release.isKnown() && payment.lines().stream()
+                .noneMatch(line -> release.proofOf(line.fact().id()) != null
+                        || (line.reported() && release.proofOf(line.idAtProcessor()) != null)
+                        || (line.isWaiting() && line.fact().amount() == release.amount()));
     }
 }

@@ -190,6 +190,33 @@ class StripeCapturesTest extends StripeScript {
     }
 
     @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void aTrueRefundOfTheRestFromBeforeTheUpgradeIsNotListed(boolean withApi, boolean hasRelease)
+            throws IOException, InterruptedException {
+        Sale sale = cardSale(withApi, RuleVersion.V0_6).authorize();
+        (hasRelease ? sale.captureWithOldSdk(6000) : sale.capture(6000)).refund(4000);
+        rig.push();
+        finalizeAndWalk(sale.lastRefund);
+        expectCard("succeeded", 2000);
+    }
+
+    @Test
+    void aReleaseThatWasCountedBeforeTheUpgradeStillIs() throws IOException, InterruptedException {
+        Sale sale = cardSale(false, RuleVersion.V0_6).authorize().captureWithOldSdk(6000);
+        pushOnly("charge.captured", "charge.refunded");
+        sale.lastRefund.setMetadata(Map.of("payledger_key", CARD));
+        rig.account.emit("refund.created", sale.lastRefund);
+        rig.push();
+        finalizeAndWalk(sale.lastRefund);
+        expectCard("succeeded", 2000, "contradiction");
+    }
+
+    private void finalizeAndWalk(Refund refund) throws InterruptedException {
+        rig.finalizeUpgrade();
+        rig.tendUntil(() -> rig.node.get("/v1/payments?refund=" + refund.getId()).status() == 200);
+    }
+
+    @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aReleaseCannotBeRecordedBeforeTheUpgradeIsFinalizedButARefundOfItsAmountCan(boolean ownId) throws IOException {
         Sale sale = cardSale(false, RuleVersion.V0_6).authorize().captureWithOldSdk(6000);

@@ -15,6 +15,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -23,6 +24,8 @@ import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.janitor.FailedCharges;
 import org.payledger.ledger.gateway.janitor.Janitor;
 import org.payledger.ledger.gateway.notices.ChargeStore.Saving;
+import org.payledger.ledger.model.Charge;
+import org.payledger.ledger.model.PaymentView;
 import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.ledger.store.MemoryStore;
 import org.payledger.server.api.MemoryLedger;
@@ -186,8 +189,18 @@ final class StripeRig implements AutoCloseable {
     /** Runs both shards' janitors. */
     void tendUntil(BooleanSupplier done) throws InterruptedException {
         // A real gateway refuses any thread but its own.
-        FailedCharges charges = (gateway, charge) -> new OldCharges(loop).review(gateway, charge)
-                .thenRun(() -> assertThat(loop.inEventLoop()).isTrue());
+        var charges = new FailedCharges() {
+            @Override
+            public CompletableFuture<Void> review(Gateway gateway, Charge charge) {
+                return new OldCharges(loop).review(gateway, charge)
+                        .thenRun(() -> assertThat(loop.inEventLoop()).isTrue());
+            }
+
+            @Override
+            public CompletableFuture<Void> tellOfRelease(Gateway gateway, PaymentView payment) {
+                return new OldCharges(loop).tellOfRelease(gateway, payment);
+            }
+        };
         var janitors = Stream.of(0, 1).map(shard -> new Janitor(background.gateway(), shard, charges)).toList();
         FakeProcessor.await(() -> {
             loop.execute(() -> janitors.forEach(Janitor::run));

@@ -3,8 +3,9 @@ package org.payledger.ledger.gateway.janitor;
 import java.util.concurrent.CompletableFuture;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.Charge;
+import org.payledger.ledger.model.PaymentView;
 
-/** Whoever may know more than the ledger of the charges that failed before cluster version 5. */
+/** Whoever may know more than the ledger of the charges that failed before cluster version 5, or were captured in part before 7. */
 @FunctionalInterface
 public interface FailedCharges {
     /** For a ledger that has no processor's adapter before it. */
@@ -12,4 +13,9 @@ public interface FailedCharges {
 
     /** Lists what the ledger lacks of a charge. It is called, and completes, on the gateway's thread, and may be repeated. */
     CompletableFuture<Void> review(Gateway gateway, Charge charge);
+
+    /** Tells the ledger if no refund of a payment is the release of its charge's uncaptured rest. It is called likewise. */
+    default CompletableFuture<Void> tellOfRelease(Gateway gateway, PaymentView payment) {
+        return CompletableFuture.allOf();
+    }
 }

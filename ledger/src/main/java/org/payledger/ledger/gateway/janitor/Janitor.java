@@ -97,7 +97,7 @@ public final class Janitor {
                         .thenApply(_ -> cursor)),
                 new Chore(SUMMED_PAGES_PER_RUN, _ -> summer.step().thenApply(more -> new byte[more ? 1 : 0])),
                 new Chore(BACKFILL_PAGES_PER_RUN, _ -> hasRecordsToIndex
-                        ? new OldRecordsWalk(gateway, shard).step().thenApply(more -> new byte[more ? 1 : 0])
+                        ? new OldRecordsWalk(gateway, shard, charges).step().thenApply(more -> new byte[more ? 1 : 0])
                         : completedFuture(new byte[0])),
                 new Chore(DEBT_PAGES_PER_RUN, cursor -> eachName(new Query.Debtors(cursor), this::repay)),
                 new Chore(cursor -> eachName(new Query.IdleParts(cursor), this::retire)),

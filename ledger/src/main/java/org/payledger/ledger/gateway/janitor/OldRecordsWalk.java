@@ -30,7 +30,7 @@ import org.payledger.ledger.protocol.Reply;
  * Goes through a shard's records from before cluster version 7, a page at a time. It has the shard index their refunds, voids
  * and expiries, and list the refunds that may have been taken twice.
  */
-record OldRecordsWalk(Gateway gateway, int shard) {
+record OldRecordsWalk(Gateway gateway, int shard, FailedCharges charges) {
     private static final int PAYMENTS_AT_ONCE = 16;
 
     /** Returns whether there may be more to do. */
@@ -91,9 +91,13 @@ record OldRecordsWalk(Gateway gateway, int shard) {
     private CompletableFuture<Reply> review(TransactionId payment) {
         return gateway.find(payment).thenCompose(found -> found.map(Tracked::view)
                 .filter(OldRecordsWalk::isInDoubt)
-                .isPresent()
-                        ? gateway.calls.writeUntilDone(shard, new Command.ReviewRefunds(payment))
-                        : completedFuture(Reply.OK));
+                .map(view -> review(payment, view)).orElse(completedFuture(Reply.OK)));
+    }
+
+    /** If the adapter cannot tell, the refund is listed. */
+    private CompletableFuture<Reply> review(TransactionId payment, PaymentView view) {
+        return charges.tellOfRelease(gateway, view).handle((_, _) -> new Command.ReviewRefunds(payment))
+                .thenCompose(command -> gateway.calls.writeUntilDone(shard, command));
     }
 
     private static boolean isInDoubt(PaymentView view) {
