@@ -636,6 +636,7 @@ Those not listed add checks, move tests or follow a signature. These were looser
 
 A seed that ends in a restore still passes with that restore's money unchecked if the archive never caught up, or if damage spoils every time that it tries.
 `SimulationTest` runs up to 40 seeds, where it ran four, until a dispute's money has moved four times. The first four must still pass, but that state may become rarer unnoticed.
+It has since gone back to the four. Two of them reach that state, as did four of six that we counted, so a shift of timing can still fail it.
 
 These are as strict, or stricter.
 
@@ -685,7 +686,7 @@ These remain.
   An order needs every shard's leader, and one whose two clocks are tied has no time. To take either clock [was a bug](bugs/slightly-slow-clock-wins.md), so that wait is listed.
 - **The reboots that allow a check of the clocks need not have come at once.** Even so, a seed found [a needless check](bugs/quick-restarts-need-a-check-of-the-clocks.md).
 - **A fifth of the seeds that should end in a restore cannot.** In 200 of them, damage spoiled every time in 21, took the origin in 6, and left no time in 3. In 5 the archive had never caught up.
-- **The test of disputes still runs up to 40 seeds** until their money has moved four times.
+- **The test of disputes still ran up to 40 seeds** until their money had moved four times. It runs four again.
 
 ## A second reading of those, and of the changes beside them
 

@@ -87,15 +87,12 @@ final class SimulationTest {
     @Test
     void keepsEveryPromiseWhenADisputesMoneyMovesAgain() {
         Set<Integer> movements = ConcurrentHashMap.newKeySet();
-        for (long first = 0; first < 40 && !movements.containsAll(Set.of(3, 4)); first += 4) {
-            LongStream.range(first, first + 4).parallel()
-                    .forEach(number -> Run.of(Acquirers.FIRST_SEED_WITH_APPEALS + number, _ -> {},
-                            history -> history.exchanges().forEach(exchange -> {
-                                if (exchange.operation() instanceof Notify notify
-                                        && notify.channel() instanceof Channel.DisputeTurn turn)
-                                    movements.add(turn.moves().size());
-                            })));
-        }
+        LongStream.range(0, 4).parallel().forEach(number -> Run.of(Acquirers.FIRST_SEED_WITH_APPEALS + number, _ -> {},
+                history -> history.exchanges().forEach(exchange -> {
+                    if (exchange.operation() instanceof Notify notify
+                            && notify.channel() instanceof Channel.DisputeTurn turn)
+                        movements.add(turn.moves().size());
+                })));
         assertThat(movements).contains(3, 4);
     }
 
