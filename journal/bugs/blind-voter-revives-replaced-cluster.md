@@ -8,7 +8,7 @@
 
 **Fix.** A replica *abstains*, answering no message of its lineage, for as long as its node knows of a claim against that lineage.
 
-| Way | Rule | Test in `OneHistoryTest` |
+| Way | Rule | Test in `TakenOverTest` or `RolledBackDisksTest` |
 |---|---|---|
 | Returning nodes elect a blind one | A replica abstains from its start, or after a pause, until its node has tried to read the claims | `returningNodesDoNotElectOneThatCannotReadTheClaim` |
 | Nodes keep crashing before their first reading, and come back sure | The same | `nodesThatKeepCrashingReadAClaimBeforeTheyServe` |

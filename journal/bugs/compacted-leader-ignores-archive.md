@@ -12,7 +12,7 @@ the two are compared by that entry's term, and by the hash with which that term 
 **What failed.** Comparing the shelved log too changed nothing, since that had gone as well. A chunk's journal position may be from later than its time, so it proves nothing. Keeping the hashes after the
 last shipped entry in each checkpoint was not built, since the histories may part far more than 8,192 entries later. Terms alone do not do, since both histories may have held one election.
 
-**Tests.** `OneHistoryTest.aLeaderNoticesAnotherHistoryAfterAnOutageThatOutlastsItsLog`, which failed first, and `disksThatWentBackAreNoticedAfterALongOutageAndTheOperatorChooses`.
+**Tests.** `RolledBackDisksTest.aLeaderNoticesAnotherHistoryAfterAnOutageThatOutlastsItsLog`, which failed first, and `disksThatWentBackAreNoticedAfterALongOutageAndTheOperatorChooses`.
 
 **Cost.** A survey and two chunks are read before each gap.
 

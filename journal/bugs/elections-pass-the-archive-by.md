@@ -2,7 +2,7 @@
 
 **Found by** an independent tester, a model, who attacked [the claims](../one-history.md).
 
-| How it showed | Cause | Fix | Test in `OneHistoryTest` |
+| How it showed | Cause | Fix | Test in `TakenOverTest` or `RolledBackDisksTest` |
 |---|---|---|---|
 | After disks went back, a shard elected the copy that `force-quorum` had just fetched. Nothing was mended, and 1,436 keys paid 1,484 times | Only a replica that had won a pre-vote knew of the loss, and only in memory | The fetch marks the replica on disk. It stands again only after an order, or once it has followed a leader | `aCopyFromTheArchiveServesOnlyByAnOrder` |
 | A cluster that a takeover had stopped paid again after a quick restart | The restart forgot the suspension, and a sure voter spared the election from reading | The suspension is kept on disk | `aQuickRestartDoesNotUndoAClaimThatHasBeenRead` |

@@ -8,6 +8,6 @@
 
 **Fix.** An election with no sure voter [reads the archive](../one-history.md) first, also where a shard has one replica. A running leader that lacks the archive's end stops, once a quorum has confirmed that it was not merely deposed. `force-quorum` then fetches the rest.
 
-**Tests.** `TwoHistoriesTest.disksThatWentBackPayNothingWhileTheArchiveIsAhead`, and `OneHistoryTest.aRunningLeaderStopsIfItsArchiveHoldsAnEntryThatItLacks`.
+**Tests.** `TwoHistoriesTest.disksThatWentBackPayNothingWhileTheArchiveIsAhead`, and `RolledBackDisksTest.aRunningLeaderStopsIfItsArchiveHoldsAnEntryThatItLacks`.
 
 **Cost.** A full stop during an outage of the archive lasts until that ends, or until `cluster skip-archive`.

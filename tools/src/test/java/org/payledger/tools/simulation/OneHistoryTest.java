@@ -7,40 +7,19 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.consensus.Arbiter;
-import org.payledger.consensus.LogEntry;
-import org.payledger.server.archive.Chunk;
 import org.payledger.server.archive.Claims;
-import org.payledger.server.archive.ClusterArchive;
-import org.payledger.server.archive.ShardArchive;
-import org.payledger.server.archive.TakeOver;
-import org.payledger.server.objects.Location;
 import org.payledger.server.shipping.ArchiveTerms;
 import org.payledger.server.shipping.CopyRequest;
 import org.payledger.server.shipping.Waiver;
-import org.payledger.simulator.Machine;
 import org.payledger.testkit.KnownIssue;
 
 /** The archive decides which history of a shard may serve. Node 2 is the survivor, and no payment is sent unless a test says so. */
-final class OneHistoryTest {
+final class OneHistoryTest extends ArchivedShard {
     private static final String CLAIMED = "a forced quorum has claimed the shard for another copy";
-    private static final String MOVED = "s3://moved";
-
-    @AutoClose
-    private final ArchiveScript archive = new ArchiveScript(Plan.calm());
-    private final Script script = archive.script;
-    private final Cluster cluster = archive.cluster;
-    private final ClusterArchive stored = new ClusterArchive(archive.store, cluster.map().cluster());
-
-    OneHistoryTest() {
-        archive.depositAndShip();
-        script.runFor(2);
-        script.awaitWell();
-    }
 
     @Test
     void anOrderIsDeclinedWhileTheOldSideUploadsAndNeverStopsIt() throws IOException {
@@ -315,244 +294,6 @@ final class OneHistoryTest {
         }
     }
 
-    @Test
-    void aLeaderNoticesAnotherHistoryAfterAnOutageThatOutlastsItsLog() throws IOException {
-        try (var small = new ArchiveScript(Plan.calm().withCheckpointsEvery(1 << 14))) {
-            small.depositAndShip();
-            small.cluster.ids().forEach(id -> small.bucket.failing.put(id, 1.0));
-            forgeAnEntry(small);
-            for (int left = 2000; left > 0; left--)
-                small.deposit();
-            small.takeCheckpoints();
-
-            small.bucket.failing.clear();
-            small.script.runFor(40);
-
-            assertThat(small.cluster.leadersOf(0)).as("the leaders").isEmpty();
-        }
-    }
-
-    /** With an election in both histories, their terms can be the same. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void disksThatWentBackAreNoticedAfterALongOutageAndTheOperatorChooses(boolean bothElect) throws IOException {
-        try (var small = new ArchiveScript(Plan.calm().withCheckpointsEvery(1 << 14))) {
-            List<Machine> machines = small.cluster.ids().stream().map(small.cluster::machine).toList();
-            small.depositAndShip();
-            if (bothElect) machines.forEach(Machine::losePower);
-            var copies = machines.stream().map(machine -> machine.disk().snapshot()).toList();
-            small.script.start(0, 1, 2);
-            small.depositAndShip();
-            for (int id : small.cluster.ids()) {
-                machines.get(id).losePower();
-                machines.get(id).disk().restore(copies.get(id));
-                small.cluster.invariants.excuseLoss(id);
-                small.bucket.failing.put(id, 1.0);
-                new Waiver(NodeProcess.directoryOn(machines.get(id).disk())).give(machines.get(id).wallMicros());
-            }
-            small.cluster.invariants.forgetStates(0, 0);
-            small.script.start(0, 1, 2);
-            for (int left = 2000; left > 0; left--)
-                small.deposit();
-            small.takeCheckpoints();
-
-            small.bucket.failing.clear();
-            small.script.runFor(20);
-
-            assertThat(small.cluster.leadersOf(0)).isEmpty();
-            assertThat(small.cluster.toString()).contains("have gone back in time");
-            assertThat(small.fetchCopy(0, 0).toString()).contains("in another history");
-            small.script.kill(1, 2);
-            small.script.terms = new ArchiveTerms(null, ArchiveTerms.Preference.REPLICA);
-            small.script.forceWithMap(0, 0);
-            assertThat(small.balanceAfterADeposit()).isEqualTo(2002);
-        }
-    }
-
-    private static void forgeAnEntry(ArchiveScript of) throws IOException {
-        ShardArchive shard = new ClusterArchive(of.store, of.cluster.map().cluster()).shard(0);
-        Chunk.Head end = shard.ends().getLast();
-        shard.append(shard.survey().getLast().stretch(), end.last() + 1, List.of(new LogEntry(9, 9, 0, new byte[0])),
-                end.end());
-    }
-
-    @Test
-    void aRunningLeaderStopsIfItsArchiveHoldsAnEntryThatItLacks() throws IOException {
-        forgeAnEntry(archive);
-
-        script.runFor(6);
-
-        assertThat(cluster.await(() -> !cluster.leadersOf(0).isEmpty(), Duration.ofSeconds(40))).isFalse();
-        assertThat(problems()).contains("have gone back in time");
-    }
-
-    @Test
-    void aClusterThatWasTakenOverDuringAnOutageStopsOnceItReachesTheArchive() throws IOException {
-        cluster.ids().forEach(id -> archive.bucket.failing.put(id, 1.0));
-        var takeOver = TakeOver.from(
-                List.of(new TakeOver.Place(new Location(Bucket.SETTINGS.location()), stored.cluster())),
-                _ -> archive.store);
-        takeOver.claim("new", null, () -> script.runFor(6));
-
-        archive.bucket.failing.clear();
-        script.runFor(5);
-
-        assertThat(cluster.await(() -> !cluster.leadersOf(0).isEmpty(), Duration.ofSeconds(30))).isFalse();
-        assertThat(problems()).contains("delete simulated:" + archive.store.namesWith("/claims/").getFirst());
-        archive.store.namesWith("/claims/").forEach(archive.store.objects::remove);
-        assertThat(archive.balanceAfterADeposit()).isEqualTo(2);
-    }
-
-    @Test
-    void aQuickRestartDoesNotUndoAClaimThatHasBeenRead() throws IOException {
-        Claims.make(stored, Claims.ofTakeOver("new"));
-        script.runFor(6);
-        cluster.ids().forEach(id -> archive.bucket.failing.put(id, 1.0));
-
-        script.kill(0, 1, 2);
-        script.start(0, 1, 2);
-
-        assertNeverLed();
-    }
-
-    @Test
-    void aVoterThatHasReadAClaimElectsNoReturningNodeThatHasNot() throws IOException {
-        cluster.isolate(2);
-        archive.deposit();
-        List.of(0, 1).forEach(id -> cluster.machine(id).losePower());
-        cluster.simulation.network().reset(2);
-        cluster.simulation.network().heal();
-        Claims.make(stored, Claims.ofTakeOver("new"));
-        script.runFor(10);
-        cluster.ids().forEach(id -> archive.bucket.failing.put(id, 1.0));
-
-        script.start(0, 1);
-
-        assertNeverLed();
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void replicasThatWereHaltedByFullDisksHeedAClaim(boolean restart) throws IOException {
-        cluster.ids().forEach(id -> {
-            cluster.invariants.excuse(id, Invariants.Excuse.DISK_ERRORS);
-            cluster.machine(id).disk().setFull(true);
-        });
-        script.runFor(10);
-        Claims.make(stored, Claims.ofTakeOver("new"));
-        script.runFor(6);
-
-        if (restart) script.kill(0, 1, 2);
-        cluster.ids().forEach(id -> cluster.machine(id).disk().setFull(false));
-        script.start(0, 1, 2);
-
-        assertNeverLed();
-    }
-
-    @Test
-    void returningNodesDoNotElectOneThatCannotReadTheClaim() throws IOException {
-        archive.bucket.failing.put(0, 1.0);
-        List.of(1, 2).forEach(id -> cluster.machine(id).losePower());
-        Claims.make(stored, Claims.ofTakeOver("new"));
-        script.runFor(20);
-
-        script.start(1, 2);
-
-        assertNeverLed();
-    }
-
-    @Test
-    void nodesThatWereCutOffDoNotElectOneThatCannotReadTheClaim() throws IOException {
-        cluster.ids().forEach(id -> archive.bucket.failing.put(id, 1.0));
-        cluster.ids().forEach(cluster::isolate);
-        Claims.make(stored, Claims.ofTakeOver("new"));
-        script.runFor(20);
-
-        archive.bucket.failing.keySet().retainAll(List.of(0));
-        cluster.simulation.network().heal();
-
-        assertNeverLed();
-    }
-
-    @Test
-    void followersThatReadAClaimStopALeaderThatCannotUntilItIsWithdrawn() throws IOException {
-        archive.bucket.failing.put(cluster.leadersOf(0).getFirst(), 1.0);
-
-        Claims.make(stored, Claims.ofTakeOver("new"));
-        script.runFor(6);
-
-        assertNeverLed();
-        assertThat(problems()).contains("a restore has put the cluster new");
-        archive.bucket.failing.clear();
-        Claims.withdraw(stored, Claims.ofTakeOver("new"));
-        assertThat(archive.balanceAfterADeposit()).isEqualTo(2);
-    }
-
-    @Test
-    void nodesThatKeepCrashingReadAClaimBeforeTheyServe() throws IOException {
-        script.kill(0, 1, 2);
-        Claims.make(stored, Claims.ofTakeOver("new"));
-
-        for (int start = 0; start < 5; start++) {
-            script.start(0, 1, 2);
-            assertThat(cluster.await(() -> !cluster.leadersOf(0).isEmpty(), Duration.ofMillis(900))).as("a leader")
-                    .isFalse();
-            script.kill(0, 1, 2);
-        }
-    }
-
-    @Test
-    void disksThatWentBackDoNotElectALaggardThatCannotReadTheArchive() {
-        archive.bucket.failing.put(2, 1.0);
-        putTheOthersBackAfterADeposit();
-
-        assertNeverLed();
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {0, 25})
-    void aLaggardThatKeptRunningDoesNotServeBesideDisksThatWentBack(int secondsAway) {
-        cluster.isolate(2);
-        script.runFor(secondsAway);
-        putTheOthersBackAfterADeposit();
-
-        assertNeverLed();
-        assertThat(problems()).contains("have gone back in time");
-    }
-
-    @Test
-    void aCopyFromTheArchiveServesOnlyByAnOrder() throws IOException {
-        putTheOthersBackAfterADeposit();
-        cluster.machine(2).losePower();
-        script.start(2);
-        assertThat(archive.fetchCopy(2, 0).toString()).contains("now has");
-
-        losePower();
-        assertNeverLed();
-
-        script.forceWithMap(2, 0);
-        assertThat(script.balance("ann")).isEqualTo(2);
-    }
-
-    private void putTheOthersBackAfterADeposit() {
-        cluster.isolate(2);
-        var copies = List.of(cluster.machine(0).disk().snapshot(), cluster.machine(1).disk().snapshot());
-        archive.depositAndShip();
-        for (int id = 0; id < 2; id++) {
-            cluster.machine(id).losePower();
-            cluster.machine(id).disk().restore(copies.get(id));
-            cluster.invariants.excuseLoss(id);
-        }
-        cluster.simulation.network().reset(2);
-        cluster.simulation.network().heal();
-        script.start(0, 1);
-    }
-
-    private void assertNeverLed() {
-        assertThat(cluster.await(() -> !cluster.leadersOf(0).isEmpty(), Duration.ofSeconds(30))).as("a leader")
-                .isFalse();
-    }
-
     private void cutTheSurvivorOff() {
         cluster.isolate(2);
         script.runFor(8);
@@ -569,20 +310,10 @@ final class OneHistoryTest {
         script.forceWithMap(2, 0);
     }
 
-    private void losePower() {
-        cluster.ids().forEach(id -> cluster.machine(id).losePower());
-        cluster.ids().forEach(cluster::start);
-        script.runFor(30);
-    }
-
     private void assertLedThroughout(int seconds) {
         List<Integer> leaders = cluster.leadersOf(0);
         assertThat(leaders).hasSize(1);
         assertThat(cluster.await(() -> !cluster.leadersOf(0).equals(leaders), Duration.ofSeconds(seconds)))
                 .as("a change of leaders: %s", cluster).isFalse();
-    }
-
-    private String problems() {
-        return cluster.toString();
     }
 }

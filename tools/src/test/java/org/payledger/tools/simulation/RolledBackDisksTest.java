@@ -1,0 +1,138 @@
+package org.payledger.tools.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.consensus.LogEntry;
+import org.payledger.server.archive.Chunk;
+import org.payledger.server.archive.ClusterArchive;
+import org.payledger.server.archive.ShardArchive;
+import org.payledger.server.shipping.ArchiveTerms;
+import org.payledger.server.shipping.Waiver;
+import org.payledger.simulator.Machine;
+
+/** A shard that lacks entries of its own archived log does not serve. */
+final class RolledBackDisksTest extends ArchivedShard {
+    @Test
+    void aLeaderNoticesAnotherHistoryAfterAnOutageThatOutlastsItsLog() throws IOException {
+        try (var small = new ArchiveScript(Plan.calm().withCheckpointsEvery(1 << 14))) {
+            small.depositAndShip();
+            small.cluster.ids().forEach(id -> small.bucket.failing.put(id, 1.0));
+            forgeAnEntry(small);
+            for (int left = 2000; left > 0; left--)
+                small.deposit();
+            small.takeCheckpoints();
+
+            small.bucket.failing.clear();
+            small.script.runFor(40);
+
+            assertThat(small.cluster.leadersOf(0)).as("the leaders").isEmpty();
+        }
+    }
+
+    /** With an election in both histories, their terms can be the same. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void disksThatWentBackAreNoticedAfterALongOutageAndTheOperatorChooses(boolean bothElect) throws IOException {
+        try (var small = new ArchiveScript(Plan.calm().withCheckpointsEvery(1 << 14))) {
+            List<Machine> machines = small.cluster.ids().stream().map(small.cluster::machine).toList();
+            small.depositAndShip();
+            if (bothElect) machines.forEach(Machine::losePower);
+            var copies = machines.stream().map(machine -> machine.disk().snapshot()).toList();
+            small.script.start(0, 1, 2);
+            small.depositAndShip();
+            for (int id : small.cluster.ids()) {
+                machines.get(id).losePower();
+                machines.get(id).disk().restore(copies.get(id));
+                small.cluster.invariants.excuseLoss(id);
+                small.bucket.failing.put(id, 1.0);
+                new Waiver(NodeProcess.directoryOn(machines.get(id).disk())).give(machines.get(id).wallMicros());
+            }
+            small.cluster.invariants.forgetStates(0, 0);
+            small.script.start(0, 1, 2);
+            for (int left = 2000; left > 0; left--)
+                small.deposit();
+            small.takeCheckpoints();
+
+            small.bucket.failing.clear();
+            small.script.runFor(20);
+
+            assertThat(small.cluster.leadersOf(0)).isEmpty();
+            assertThat(small.cluster.toString()).contains("have gone back in time");
+            assertThat(small.fetchCopy(0, 0).toString()).contains("in another history");
+            small.script.kill(1, 2);
+            small.script.terms = new ArchiveTerms(null, ArchiveTerms.Preference.REPLICA);
+            small.script.forceWithMap(0, 0);
+            assertThat(small.balanceAfterADeposit()).isEqualTo(2002);
+        }
+    }
+
+    private static void forgeAnEntry(ArchiveScript of) throws IOException {
+        ShardArchive shard = new ClusterArchive(of.store, of.cluster.map().cluster()).shard(0);
+        Chunk.Head end = shard.ends().getLast();
+        shard.append(shard.survey().getLast().stretch(), end.last() + 1, List.of(new LogEntry(9, 9, 0, new byte[0])),
+                end.end());
+    }
+
+    @Test
+    void aRunningLeaderStopsIfItsArchiveHoldsAnEntryThatItLacks() throws IOException {
+        forgeAnEntry(archive);
+
+        script.runFor(6);
+
+        assertThat(cluster.await(() -> !cluster.leadersOf(0).isEmpty(), Duration.ofSeconds(40))).isFalse();
+        assertThat(problems()).contains("have gone back in time");
+    }
+
+    @Test
+    void disksThatWentBackDoNotElectALaggardThatCannotReadTheArchive() {
+        archive.bucket.failing.put(2, 1.0);
+        putTheOthersBackAfterADeposit();
+
+        assertNeverLed();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 25})
+    void aLaggardThatKeptRunningDoesNotServeBesideDisksThatWentBack(int secondsAway) {
+        cluster.isolate(2);
+        script.runFor(secondsAway);
+        putTheOthersBackAfterADeposit();
+
+        assertNeverLed();
+        assertThat(problems()).contains("have gone back in time");
+    }
+
+    @Test
+    void aCopyFromTheArchiveServesOnlyByAnOrder() throws IOException {
+        putTheOthersBackAfterADeposit();
+        cluster.machine(2).losePower();
+        script.start(2);
+        assertThat(archive.fetchCopy(2, 0).toString()).contains("now has");
+
+        losePower();
+        assertNeverLed();
+
+        script.forceWithMap(2, 0);
+        assertThat(script.balance("ann")).isEqualTo(2);
+    }
+
+    private void putTheOthersBackAfterADeposit() {
+        cluster.isolate(2);
+        var copies = List.of(cluster.machine(0).disk().snapshot(), cluster.machine(1).disk().snapshot());
+        archive.depositAndShip();
+        for (int id = 0; id < 2; id++) {
+            cluster.machine(id).losePower();
+            cluster.machine(id).disk().restore(copies.get(id));
+            cluster.invariants.excuseLoss(id);
+        }
+        cluster.simulation.network().reset(2);
+        cluster.simulation.network().heal();
+        script.start(0, 1);
+    }
+}

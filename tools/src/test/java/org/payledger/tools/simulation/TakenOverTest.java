@@ -1,0 +1,131 @@
+package org.payledger.tools.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.server.archive.Claims;
+import org.payledger.server.archive.TakeOver;
+import org.payledger.server.objects.Location;
+
+/** A cluster that a restore has claimed serves no more. */
+final class TakenOverTest extends ArchivedShard {
+    @Test
+    void aClusterThatWasTakenOverDuringAnOutageStopsOnceItReachesTheArchive() throws IOException {
+        cluster.ids().forEach(id -> archive.bucket.failing.put(id, 1.0));
+        var takeOver = TakeOver.from(
+                List.of(new TakeOver.Place(new Location(Bucket.SETTINGS.location()), stored.cluster())),
+                _ -> archive.store);
+        takeOver.claim("new", null, () -> script.runFor(6));
+
+        archive.bucket.failing.clear();
+        script.runFor(5);
+
+        assertThat(cluster.await(() -> !cluster.leadersOf(0).isEmpty(), Duration.ofSeconds(30))).isFalse();
+        assertThat(problems()).contains("delete simulated:" + archive.store.namesWith("/claims/").getFirst());
+        archive.store.namesWith("/claims/").forEach(archive.store.objects::remove);
+        assertThat(archive.balanceAfterADeposit()).isEqualTo(2);
+    }
+
+    @Test
+    void aQuickRestartDoesNotUndoAClaimThatHasBeenRead() throws IOException {
+        Claims.make(stored, Claims.ofTakeOver("new"));
+        script.runFor(6);
+        cluster.ids().forEach(id -> archive.bucket.failing.put(id, 1.0));
+
+        script.kill(0, 1, 2);
+        script.start(0, 1, 2);
+
+        assertNeverLed();
+    }
+
+    @Test
+    void aVoterThatHasReadAClaimElectsNoReturningNodeThatHasNot() throws IOException {
+        cluster.isolate(2);
+        archive.deposit();
+        List.of(0, 1).forEach(id -> cluster.machine(id).losePower());
+        cluster.simulation.network().reset(2);
+        cluster.simulation.network().heal();
+        Claims.make(stored, Claims.ofTakeOver("new"));
+        script.runFor(10);
+        cluster.ids().forEach(id -> archive.bucket.failing.put(id, 1.0));
+
+        script.start(0, 1);
+
+        assertNeverLed();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replicasThatWereHaltedByFullDisksHeedAClaim(boolean restart) throws IOException {
+        cluster.ids().forEach(id -> {
+            cluster.invariants.excuse(id, Invariants.Excuse.DISK_ERRORS);
+            cluster.machine(id).disk().setFull(true);
+        });
+        script.runFor(10);
+        Claims.make(stored, Claims.ofTakeOver("new"));
+        script.runFor(6);
+
+        if (restart) script.kill(0, 1, 2);
+        cluster.ids().forEach(id -> cluster.machine(id).disk().setFull(false));
+        script.start(0, 1, 2);
+
+        assertNeverLed();
+    }
+
+    @Test
+    void returningNodesDoNotElectOneThatCannotReadTheClaim() throws IOException {
+        archive.bucket.failing.put(0, 1.0);
+        List.of(1, 2).forEach(id -> cluster.machine(id).losePower());
+        Claims.make(stored, Claims.ofTakeOver("new"));
+        script.runFor(20);
+
+        script.start(1, 2);
+
+        assertNeverLed();
+    }
+
+    @Test
+    void nodesThatWereCutOffDoNotElectOneThatCannotReadTheClaim() throws IOException {
+        cluster.ids().forEach(id -> archive.bucket.failing.put(id, 1.0));
+        cluster.ids().forEach(cluster::isolate);
+        Claims.make(stored, Claims.ofTakeOver("new"));
+        script.runFor(20);
+
+        archive.bucket.failing.keySet().retainAll(List.of(0));
+        cluster.simulation.network().heal();
+
+        assertNeverLed();
+    }
+
+    @Test
+    void followersThatReadAClaimStopALeaderThatCannotUntilItIsWithdrawn() throws IOException {
+        archive.bucket.failing.put(cluster.leadersOf(0).getFirst(), 1.0);
+
+        Claims.make(stored, Claims.ofTakeOver("new"));
+        script.runFor(6);
+
+        assertNeverLed();
+        assertThat(problems()).contains("a restore has put the cluster new");
+        archive.bucket.failing.clear();
+        Claims.withdraw(stored, Claims.ofTakeOver("new"));
+        assertThat(archive.balanceAfterADeposit()).isEqualTo(2);
+    }
+
+    @Test
+    void nodesThatKeepCrashingReadAClaimBeforeTheyServe() throws IOException {
+        script.kill(0, 1, 2);
+        Claims.make(stored, Claims.ofTakeOver("new"));
+
+        for (int start = 0; start < 5; start++) {
+            script.start(0, 1, 2);
+            assertThat(cluster.await(() -> !cluster.leadersOf(0).isEmpty(), Duration.ofMillis(900))).as("a leader")
+                    .isFalse();
+            script.kill(0, 1, 2);
+        }
+    }
+}
