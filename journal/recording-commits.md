@@ -15,7 +15,7 @@ its answer, so a replica that lost power just then dropped the entry as it would
 | Sync the commit on the leader alone | The leader may be the machine that goes back, and the follower that confirmed the answer the one that loses power |
 | **Every replica applies only what it has recorded as committed** | Chosen. An answer needs a majority's digests, so a majority has recorded it. There is no false alarm, and no new format |
 
-A leader whose own disk stalls goes by a majority of followers that have applied the entry. A shard's only voter records nothing first, since no leader is elected without it.
+A leader whose own disk stalls goes by a majority of followers that have applied the entry. A shard's only voter was exempt at first, [which hid its last write](bugs/takeover-list-omits-only-voters-last-write.md).
 
 ## Cost
 

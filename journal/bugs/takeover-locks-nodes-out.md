@@ -9,6 +9,8 @@
 **Fix.** Whatever a restore makes in a directory archive gets the owner, the group and the permissions of the folder around it, as far as its user may give them. That covers its claims and the old history that it copies.
 The nodes' own files do not inherit, since that would widen access to them.
 
-**Test.** `RestorePurposeTest.aTakeoverLeavesItsFoldersToWhoeverHasTheArchive`, which failed first.
+A location that did not exist yet was still private to the owner of its parent, as a second tester's lead said. It now becomes like the old archive's directory. If there is none, a group that may write in the parent gets it too.
 
-**Cost.** None. A location that does not exist yet is private to the owner of its parent.
+**Tests.** `RestorePurposeTest.aTakeoverLeavesItsFoldersToWhoeverHasTheArchive` and `aNewArchiveDirectoryIsLeftToWhoeverHadTheOldOne`, which both failed first.
+
+**Cost.** None.

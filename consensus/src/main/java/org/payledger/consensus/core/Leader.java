@@ -249,8 +249,6 @@ public final class Leader implements Role {
         if (index <= log.commit() || index < firstIndex) return false;
         log.commitUpTo(index);
         commit = index;
-        // No leader can be elected without the only voter.
-        if (log.members().voters().size() == 1) log.recordedUpTo(index);
         thrift.answered();
         return true;
     }

@@ -31,10 +31,15 @@ public record ClusterArchive(ObjectStore store, String cluster) {
      */
     public record Move(long mapVersion, @Nullable ArchiveSettings successor) {}
 
+    /** A note of an archive that the cluster had just before this one. */
+    private record Former(String location) {}
+
     private static final String PREFIX = "cluster-";
     private static final String ORIGIN = "origin";
     private static final String REVOKED = "revoked/";
     private static final String MOVES = "moves/";
+    private static final String FORMERS = "formers/";
+    private static final Sealed<Former> FORMER = new Sealed<>(0x504c4150, Former.class);
     private static final Sealed<Origin> FORMAT = new Sealed<>(0x504c414f, Origin.class);
     private static final Sealed<Move> MOVE = new Sealed<>(0x504c414d, Move.class);
 
@@ -115,10 +120,28 @@ public record ClusterArchive(ObjectStore store, String cluster) {
 
     /** The locations that the notes name, if this archive is at {@code own}. */
     public List<Location> movedTo(Location own) throws IOException {
-        // A relative location starts at a node's directory, which lies beside the archive of `up`.
-        Path base = Objects.requireNonNullElse(own.directory(), Path.of(""));
-        return moves().stream().map(Move::successor).filter(Objects::nonNull).map(next -> next.from(base)).distinct()
-                .toList();
+        return moves().stream().map(Move::successor).filter(Objects::nonNull).map(next -> next.from(baseOf(own)))
+                .distinct().toList();
+    }
+
+    /** @param sinceMicros when the cluster came here from there */
+    public void noteFormer(String location, long sinceMicros) throws IOException {
+        store.create(folder() + FORMERS + HexFormat.of().toHexDigits(sinceMicros), FORMER.seal(new Former(location)));
+    }
+
+    /** The locations from which the cluster came to this archive, if that is at {@code own}. */
+    List<Location> movedFrom(Location own) throws IOException {
+        List<Location> all = new ArrayList<>();
+        for (ObjectStore.Listed note : store.list(folder() + FORMERS)) {
+            if (note.name().matches("[0-9a-f]{16}"))
+                all.add(new Location(FORMER.read(store, folder() + FORMERS + note.name()).location).from(baseOf(own)));
+        }
+        return all;
+    }
+
+    /** A relative location starts at a node's directory, which lies beside the archive of `up`. */
+    private static Path baseOf(Location own) {
+        return Objects.requireNonNullElse(own.directory(), Path.of(""));
     }
 
     private List<String> notesAfter(long mapVersion) throws IOException {

@@ -17,6 +17,7 @@ import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Forcing;
 import org.payledger.server.api.Times;
 import org.payledger.server.objects.BadObject;
+import org.payledger.storage.files.FileFailures;
 
 /** Works out how one cluster's archive restores a time. It reads only the objects' heads, of many shards at once. */
 public final class RestorePlanner {
@@ -33,6 +34,26 @@ public final class RestorePlanner {
         NotRestorable(String why, long earlierMicros) {
             super(why);
             this.earlierMicros = earlierMicros;
+        }
+    }
+
+    /**
+     * The latest time that can be restored.
+     *
+     * @param missing why the ledger's history may go on after it, beyond the last uploads of a cluster that stopped. It is part of
+     *        a sentence
+     */
+    public record Latest(Plan plan, Optional<String> missing) {}
+
+    /** A chunk on the way to a time is missing or damaged. */
+    private static final class Hole extends IOException {
+        private final BadObject chunk;
+        private final long reachedMicros;
+
+        Hole(BadObject chunk, long reachedMicros) {
+            super(beyond(chunk, reachedMicros), chunk);
+            this.chunk = chunk;
+            this.reachedMicros = reachedMicros;
         }
     }
 
@@ -87,9 +108,30 @@ public final class RestorePlanner {
         return Coverage.ofLedger(coverage, origin.genesis().shards());
     }
 
-    /** The latest time that can be restored. */
+    /** Unlike {@link #newest}, it stops before a hole in the log. */
+    public Latest latest() throws IOException {
+        for (Hole hole = null;;) {
+            try {
+                Plan plan = newestUpTo(hole == null ? Long.MAX_VALUE : hole.reachedMicros - 1);
+                return new Latest(plan,
+                        hole == null
+                                ? missingAfter(plan.point.timeMicros())
+                                : Optional.of(FileFailures.describe(hole.chunk)));
+            } catch (Hole earlier) {
+                hole = earlier;
+            } catch (NotRestorable e) {
+                throw hole == null ? e : hole.chunk;
+            }
+        }
+    }
+
+    /** The time at which the logs end. It fails if they have a hole on the way there. */
     public Plan newest() throws IOException {
-        for (long limit = Long.MAX_VALUE;;) {
+        return newestUpTo(Long.MAX_VALUE);
+    }
+
+    private Plan newestUpTo(long limitMicros) throws IOException {
+        for (long limit = limitMicros;;) {
             List<Span> spans = Span.intersection(spans(), List.of(new Span(0, limit)));
             if (spans.isEmpty()) throw new NotRestorable(describe(), -1);
             try {
@@ -120,11 +162,7 @@ public final class RestorePlanner {
                 .flatMap(Optional::stream).toList());
     }
 
-    /**
-     * Why the ledger's history may go on after a time, beyond the last uploads of a cluster that stopped. It is part of a
-     * sentence.
-     */
-    public Optional<String> missingAfter(long timeMicros) throws IOException {
+    private Optional<String> missingAfter(long timeMicros) throws IOException {
         long seenMicros = seenMicros();
         return damageAfter(timeMicros)
                 .or(() -> neededAfter(timeMicros).flatMap(shard -> gapAfter(shard, timeMicros).stream()).findFirst())
@@ -222,7 +260,7 @@ public final class RestorePlanner {
             try {
                 head = source.head(stretch, first);
             } catch (BadObject e) {
-                throw new IOException(beyond(e, Math.max(reached, name.timeMicros())), e);
+                throw new Hole(e, Math.max(reached, name.timeMicros()));
             }
             if (head.end().timeMicros() > timeMicros)
                 return new Way(new RestorePoint.Route(stretch, name, first, head.end().floor()), start, reached,

@@ -1,20 +1,22 @@
 package org.payledger.server.archive;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.payledger.codec.Since;
 import org.payledger.server.objects.Location;
 import org.payledger.server.objects.ObjectStore;
 import org.payledger.storage.files.FileFailures;
@@ -40,12 +42,21 @@ public final class TakeOver implements AutoCloseable {
     /** One cluster's folder in one archive. */
     public record Place(Location location, String cluster) {}
 
+    /** The cluster that is restored, and the time. */
+    public record Source(String cluster, long timeMicros) {}
+
     /**
      * @param archive null if the new cluster has none
-     * @param reachMicros the time up to which the claimed cluster could be restored
+     * @param reachMicros the time up to which it has the claimed cluster's history
+     * @param number greater than that of each earlier claim in the same archive
      */
-    private record Successor(@Nullable String archive, @Since(7) @Nullable Long reachMicros) {}
+    private record Successor(@Nullable String archive, long reachMicros, int number) {}
 
+    private interface Write {
+        void to(ClusterArchive archive) throws IOException;
+    }
+
+    private static final Duration FORMER_PATIENCE = Duration.ofSeconds(10);
     private static final Sealed<Successor> FORMAT = new Sealed<>(0x504c4154, Successor.class);
 
     private final Function<Location, ObjectStore> opener;
@@ -90,15 +101,16 @@ public final class TakeOver implements AutoCloseable {
         return takeOver;
     }
 
-    /** How far an archive reached when it was first taken over. No restore has what its cluster did after that time. */
+    /** The time after which the latest cluster to take over has nothing of an archive's cluster. */
     public static OptionalLong reachOf(ClusterArchive archive) throws IOException {
-        LongStream.Builder times = LongStream.builder();
-        for (String cluster : Claims.in(archive).successors()) {
-            Long micros = FORMAT.read(archive.store(),
-                    Claims.objectOf(archive, Claims.ofTakeOver(cluster))).reachMicros;
-            if (micros != null) times.add(micros);
-        }
-        return times.build().min();
+        return latestIn(archive).stream().mapToLong(Successor::reachMicros).findAny();
+    }
+
+    private static Optional<Successor> latestIn(ClusterArchive archive) throws IOException {
+        List<Successor> all = new ArrayList<>();
+        for (String cluster : Claims.in(archive).successors())
+            all.add(FORMAT.read(archive.store(), Claims.objectOf(archive, Claims.ofTakeOver(cluster))));
+        return all.stream().max(Comparator.comparingInt(Successor::number));
     }
 
     /** Where it claims. Any other cluster than the source's has taken over before, and may hold later payments. */
@@ -130,12 +142,12 @@ public final class TakeOver implements AutoCloseable {
     }
 
     /**
-     * Claims the ledger for a new cluster. Once it returns, no node that reaches those archives acknowledges anything, so plan the
-     * restore only then. It watches first, so that a mistake does not stop a cluster that is alive.
+     * Claims the ledger for a new cluster. Once it returns, no node that reaches those archives acknowledges anything.
+     * It watches first, so that a mistake does not stop a cluster that is alive.
      *
      * @param archive the new cluster's, where a later takeover looks for it. Null if it has none
      */
-    public void claim(String cluster, @Nullable Location archive, Pause pause) throws IOException {
+    public void claim(String cluster, @Nullable Location archive, Source source, Pause pause) throws IOException {
         Map<Place, List<Chunk.Head>> ends = ends();
         pause.waitOutUploads();
         requireSilence(ends);
@@ -144,9 +156,12 @@ public final class TakeOver implements AutoCloseable {
         successors.add(cluster);
         try {
             for (Place place : places) {
-                byte[] bytes = FORMAT
-                        .seal(new Successor(archive == null ? null : archive.text(), measure(place.cluster)));
-                archiveAt(place).store().create(Claims.objectOf(archiveAt(place), name), bytes);
+                long reachMicros = reachIn(place, source);
+                Write write = to -> to.store().create(Claims.objectOf(to, name),
+                        FORMAT.seal(new Successor(archive == null ? null : archive.text(), reachMicros,
+                                latestIn(to).map(last -> last.number + 1).orElse(0))));
+                write.to(archiveAt(place));
+                tryInFormersOf(place, write);
             }
             pause.waitOutUploads();
             requireSilence(ends);
@@ -162,10 +177,41 @@ public final class TakeOver implements AutoCloseable {
 
     /** Lets the old cluster serve again. Call it only if the new one can never start. */
     public void withdraw() throws IOException {
-        if (claim == null) return;
-        for (Place place : places)
-            Claims.withdraw(archiveAt(place), claim);
+        String name = claim;
+        if (name == null) return;
+        for (Place place : places) {
+            Claims.withdraw(archiveAt(place), name);
+            tryInFormersOf(place, former -> Claims.withdraw(former, name));
+        }
         claim = null;
+    }
+
+    /**
+     * Nodes that missed a move read only the archive before it, which may have no note of it. That may have been given up for
+     * being lost or for hanging, so it must not hold the takeover up.
+     */
+    private void tryInFormersOf(Place place, Write write) throws IOException {
+        Thread attempt = Thread.ofPlatform().daemon().start(() -> {
+            List<Place> line = new ArrayList<>(List.of(place));
+            for (int next = 0; next < line.size(); next++) {
+                Location location = line.get(next).location;
+                try (ObjectStore store = opener.apply(location)) {
+                    var archive = new ClusterArchive(store, place.cluster);
+                    archive.origin();
+                    if (next > 0) write.to(archive);
+                    archive.movedFrom(location).stream().map(former -> new Place(former, place.cluster))
+                            .filter(former -> !places.contains(former) && !line.contains(former)).forEach(line::add);
+                } catch (IOException _) {
+                    // Nodes that cannot read it either wait for it.
+                }
+            }
+        });
+        try {
+            attempt.join(FORMER_PATIENCE);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException();
+        }
     }
 
     /** The archives of the clusters that have claimed one. */
@@ -215,6 +261,13 @@ public final class TakeOver implements AutoCloseable {
             ends.put(place, heads);
         }
         return ends;
+    }
+
+    /** The source has only so much of an earlier cluster's history as it was given. */
+    private long reachIn(Place place, Source source) throws IOException {
+        if (place.cluster.equals(source.cluster)) return source.timeMicros;
+        OptionalLong given = reachOf(archiveAt(place));
+        return Math.min(source.timeMicros, given.isPresent() ? given.getAsLong() : measure(place.cluster));
     }
 
     /** The latest time to which any of a cluster's archives can restore it. If none can, the date when the first was begun. */

@@ -49,8 +49,17 @@ public record DirectoryStore(Path root, boolean isGuest) implements ObjectStore 
         } catch (FileAlreadyExistsException e) {
             throw new IOException(root + " is not a directory", e);
         }
-        handOver(root, 0700);
+        // A group that may write in the parent could have made the directory itself, and may be the nodes'.
+        boolean isShared = isGuest && ((Integer) Files.getAttribute(parent, "unix:mode") & 022) == 020;
+        handOver(root, isShared ? 02770 : 0700);
         Disk.sync(parent);
+    }
+
+    /** Creates a guest's directory if it is missing, for whoever has another. */
+    public void createRootLike(Path model) throws IOException {
+        if (Files.isDirectory(root)) return;
+        createRoot();
+        handOver(root, model, 07777);
     }
 
     @Override
@@ -161,8 +170,11 @@ public record DirectoryStore(Path root, boolean isGuest) implements ObjectStore 
 
     /** Gives a guest's file its folder's owner and group, as far as this user may, and those of its permissions that are in a mask. */
     private void handOver(Path made, int mask) throws IOException {
+        handOver(made, made.toAbsolutePath().resolveSibling(""), mask);
+    }
+
+    private void handOver(Path made, Path folder, int mask) throws IOException {
         if (!isGuest) return;
-        Path folder = made.toAbsolutePath().resolveSibling("");
         for (String name : List.of("unix:gid", "unix:uid", "unix:mode")) {
             int value = (Integer) Files.getAttribute(folder, name);
             try {

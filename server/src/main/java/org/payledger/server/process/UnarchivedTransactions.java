@@ -22,7 +22,7 @@ import org.payledger.storage.files.Disk;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Once a restore has taken this cluster's place, lists the transactions that its archive lacked then. It belongs to one loop. */
+/** Once a restore has taken this cluster's place, lists the transactions that the restored one lacks. It belongs to one loop. */
 final class UnarchivedTransactions {
     private static final Logger LOG = LoggerFactory.getLogger(UnarchivedTransactions.class);
     /** The file with the time after which the lists begin. */

@@ -245,7 +245,7 @@ final class Arbitration implements Arbiter {
         learn(known);
     }
 
-    /** Completes with how far the archive reached when a restore took over, if this node has read that one has. */
+    /** Completes with the time as of which a restore took over, if this node has read that one has. */
     CompletableFuture<OptionalLong> takenOverAsOf() {
         ClusterMap map = maps.current();
         ArchiveSettings settings = map.archive();

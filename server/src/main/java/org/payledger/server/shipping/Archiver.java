@@ -296,7 +296,10 @@ public final class Archiver implements AutoCloseable {
         if (probing || loop.nanoTime() - probeNanos < 0) return;
         if (unreachable == null) reachedNanos = loop.nanoTime();
         probing = true;
-        current.write(_ -> current.reclaim()).whenComplete((_, failure) -> {
+        current.write(_ -> {
+            current.noteFormer();
+            return current.reclaim();
+        }).whenComplete((_, failure) -> {
             if (!current.equals(destination)) return;
             probing = false;
             unreachable = failure == null ? null : Destination.reasonOf(failure);

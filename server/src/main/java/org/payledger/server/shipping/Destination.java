@@ -31,6 +31,7 @@ final class Destination {
     private volatile ClusterArchive.@Nullable Origin origin;
     /** The identity that it last accepted, and has stamped. */
     private volatile @Nullable Long stamped;
+    private volatile @Nullable ArchiveSettings noted;
 
     Destination(ArchiveSettings settings, Location location, ObjectStore store, Maps maps, Loop loop) {
         this.settings = settings;
@@ -119,6 +120,14 @@ final class Destination {
                 .isPresent();
         if (isDue) archive.note(new ClusterArchive.Move(map.version(), map.archive()));
         return isDue;
+    }
+
+    /** Names the archive before this one, so that a takeover can claim there too. It blocks. */
+    void noteFormer() throws IOException {
+        ArchiveSettings now = settings;
+        if (now.former() == null || now.sinceMicros() == null || now.equals(noted)) return;
+        archive.noteFormer(now.former(), now.sinceMicros());
+        noted = now;
     }
 
     /** The origin that is there. The cluster's own archive gets a new one if it has lost it. */

@@ -116,8 +116,7 @@ final class RestorePlannerTest {
     }
 
     private Optional<String> missing() throws IOException {
-        var planner = new RestorePlanner(archive, Runnable::run, _ -> {});
-        return planner.missingAfter(planner.newest().point().timeMicros());
+        return new RestorePlanner(archive, Runnable::run, _ -> {}).latest().missing();
     }
 
     private void log(int shard, Stretch stretch, long endSeconds, List<Long> forcedMicros) throws IOException {

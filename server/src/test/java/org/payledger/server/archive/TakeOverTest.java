@@ -111,6 +111,31 @@ final class TakeOverTest {
     }
 
     @Test
+    void theLatestTakeOverSaysWhatTheOldNodesMustList() throws IOException {
+        takeOver("mistaken", new TakeOver.Source("old", 10), () -> begun(second, "mistaken"));
+        takeOver("corrected", new TakeOver.Source("old", 50), () -> begun(second, "corrected"));
+        takeOver("third", new TakeOver.Source("corrected", 90), () -> {});
+
+        assertThat(TakeOver.reachOf(old)).hasValue(50);
+        assertThat(TakeOver.reachOf(new ClusterArchive(second.open(), "corrected"))).hasValue(90);
+    }
+
+    @Test
+    void formerArchivesAreClaimedAndReleasedButNeedNotExist() throws IOException {
+        ClusterArchive former = begun(second, "old");
+        Location lost = new Location(second + "-lost");
+        old.noteFormer(lost.text(), 1);
+        old.noteFormer(second.text(), 2);
+        try (var takeOver = TakeOver.from(List.of(new TakeOver.Place(first, "old")), Location::open)) {
+            takeOver.claim("new", null, new TakeOver.Source("old", 0), () -> {});
+            assertThat(Claims.in(former).successor()).contains("new");
+            takeOver.withdraw();
+        }
+        assertThat(Claims.in(former).successor()).isEmpty();
+        assertThat(lost.directory()).doesNotExist();
+    }
+
+    @Test
     void aClusterThatTurnedItsArchiveOffCannotBeStopped() throws IOException {
         old.note(new ClusterArchive.Move(5, null));
         try (var takeOver = TakeOver.from(List.of(new TakeOver.Place(first, "old")), Location::open)) {
@@ -125,8 +150,12 @@ final class TakeOverTest {
     }
 
     private void takeOver(String cluster, TakeOver.Pause pause) throws IOException {
+        takeOver(cluster, new TakeOver.Source("unknown", 1000), pause);
+    }
+
+    private void takeOver(String cluster, TakeOver.Source source, TakeOver.Pause pause) throws IOException {
         try (var takeOver = TakeOver.from(List.of(new TakeOver.Place(first, "old")), Location::open)) {
-            takeOver.claim(cluster, second, pause);
+            takeOver.claim(cluster, second, source, pause);
         }
     }
 

@@ -4,19 +4,23 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.server.archive.ClusterArchive;
 import org.payledger.server.archive.RestorePoint;
 import org.payledger.server.archive.TakeOver;
 import org.payledger.server.archive.TakeOver.Place;
 import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.objects.DirectoryStore;
 import org.payledger.server.objects.Location;
 import org.payledger.server.objects.ObjectStore;
 import org.payledger.server.shipping.Archiving;
@@ -45,8 +49,12 @@ final class Predecessors implements AutoCloseable {
      * @param isOldClusterGone the operator's word, which stands in for an archive that cannot be claimed
      */
     void claim(boolean wantsLatest, boolean isOldClusterGone, Consumer<String> say) throws IOException {
-        List<Place> rivals = wantsLatest ? notReplaced() : List.of();
-        requireNothingLater(rivals);
+        RestorePoint point = source.point();
+        List<Place> rivals = notReplaced();
+        if (wantsLatest) source.requireLatest(laterAmong(rivals));
+        else
+            laterAmong(rivals.stream().filter(place -> !place.cluster().equals(point.history())).toList())
+                    .forEach(later -> say.accept("This gives up a later history: " + later));
         if (!isOldClusterGone && !unreached.isEmpty()) throw unclaimed(String.join("; ", unreached));
         if (takeOver.places().isEmpty()) {
             beginArchive();
@@ -54,10 +62,11 @@ final class Predecessors implements AutoCloseable {
         }
         say.accept("Making sure that the old cluster has stopped...");
         try {
-            takeOver.claim(successor.cluster(), archive, () -> {
-                waitOutUploads();
-                beginArchive();
-            });
+            takeOver.claim(successor.cluster(), archive, new TakeOver.Source(point.history(), point.timeMicros()),
+                    () -> {
+                        waitOutUploads();
+                        beginArchive();
+                    });
         } catch (TakeOver.Declined e) {
             throw new CommandFailure(CommandFailure.describe(e) + ". For a drill, give --copy instead");
         } catch (IOException e) {
@@ -65,7 +74,7 @@ final class Predecessors implements AutoCloseable {
             say.accept("The old cluster's archive could not be claimed: " + CommandFailure.describe(e));
             beginArchive();
         }
-        requireNothingLater(rivals);
+        if (wantsLatest) source.requireLatest(laterAmong(rivals));
     }
 
     /** Call it only if no cluster has been written. */
@@ -90,6 +99,9 @@ final class Predecessors implements AutoCloseable {
     private void beginArchive() {
         if (archive == null || hasBegunArchive) return;
         try (ObjectStore store = archive.openAsGuest()) {
+            Optional<Path> old = takeOver.places().stream()
+                    .flatMap(place -> Stream.ofNullable(place.location().directory())).findFirst();
+            if (store instanceof DirectoryStore directory && old.isPresent()) directory.createRootLike(old.get());
             var own = new ClusterArchive(store, successor.cluster());
             own.begin(new ClusterArchive.Origin(identity(), ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()),
                     successor.rules(), successor.genesis()));
@@ -148,15 +160,16 @@ final class Predecessors implements AutoCloseable {
                 || !takeOver.isReplaced(place.cluster(), source.point().history())).toList();
     }
 
-    private void requireNothingLater(List<Place> places) {
+    private List<String> laterAmong(List<Place> places) {
         RestorePoint point = source.point();
         List<Place> others = new ArrayList<>(places);
         List<String> later = new ArrayList<>();
         var own = new Place(source.places().getFirst(), point.history());
-        if (point.replays() != null && others.remove(own))
+        // Whatever is missing there has been named already.
+        if (point.replays() != null && others.remove(own) && source.missing().isEmpty())
             Sequels.ofSource(own, point.timeMicros()).ifPresent(later::add);
         later.addAll(Sequels.among(others, point.timeMicros(), takeOver.heirsOf(point.history())));
-        if (!later.isEmpty()) throw RestoreSource.notLatest(RestoreSource.goesOnIn(later), point.timeMicros());
+        return later;
     }
 
     private static CommandFailure unclaimed(String why) {

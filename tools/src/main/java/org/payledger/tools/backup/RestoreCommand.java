@@ -88,6 +88,7 @@ public final class RestoreCommand implements Callable<Integer> {
         ArchiveSettings settings = archive.settings(null);
         RestoreSource.Found found = RestoreSource.find(from, asOf == null ? null : microsOf(asOf), takesOver,
                 err::println);
+        if (!takesOver) found.requireLatest(List.of());
         RestorePoint point = found.point();
         if (settings != null) settings = archive.inheriting(settings, point.days());
         if (takesOver && settings != null) settings = settings.withIdentity(new SecureRandom().nextLong());

@@ -37,8 +37,28 @@ final class RestoreSource {
     /**
      * @param places first the one with the point's objects, and then that of a link which led there
      * @param notes sentences for the operator
+     * @param missing why the source's own history may go on after the point, unless the operator has named the time
+     * @param sequels the other archives in which it may, likewise
      */
-    record Found(List<Location> places, RestorePoint point, List<String> notes) {}
+    record Found(List<Location> places, RestorePoint point, List<String> notes, Optional<String> missing,
+            List<String> sequels) {
+        Found(List<Location> places, RestorePoint point, List<String> notes) {
+            this(places, point, notes, Optional.empty(), List.of());
+        }
+
+        /** Refuses with every reason at once, since the {@code --as-of} that it offers does without them all. */
+        void requireLatest(List<String> furtherSequels) {
+            List<String> archives = Stream.concat(sequels.stream(), furtherSequels.stream()).distinct().toList();
+            List<String> reasons = new ArrayList<>(missing.stream().toList());
+            if (!archives.isEmpty()) {
+                reasons.add("the ledger may have gone on, so give the archive that reaches furthest to --from: "
+                        + String.join("; ", archives));
+            }
+            if (reasons.isEmpty()) return;
+            throw new CommandFailure(String.join(". Also, ", reasons) + ". To do without anything later, give --as-of "
+                    + Times.format(point.timeMicros()));
+        }
+    }
 
     private final Vault vault;
     private final @Nullable Long asOf;
@@ -188,33 +208,23 @@ final class RestoreSource {
     }
 
     private Found planned(String cluster, RestorePlanner planner) throws IOException {
-        RestorePlanner.Plan plan = asOf == null ? planner.newest() : planner.at(asOf);
-        if (asOf == null) {
-            long timeMicros = plan.point().timeMicros();
-            Optional<String> later = sequelOf(cluster, timeMicros);
-            if (later.isEmpty()) later = planner.missingAfter(timeMicros);
-            if (later.isPresent()) throw notLatest(later.get(), timeMicros);
+        if (asOf != null) {
+            RestorePlanner.Plan plan = planner.at(asOf);
+            return new Found(List.of(vault.location), plan.point(), plan.later());
         }
-        return new Found(List.of(vault.location), plan.point(), plan.later());
-    }
-
-    static CommandFailure notLatest(String why, long timeMicros) {
-        return new CommandFailure(why + ". To do without anything later, give --as-of " + Times.format(timeMicros));
-    }
-
-    static String goesOnIn(List<String> archives) {
-        return "the ledger may have gone on, so give the archive that reaches furthest to --from: "
-                + String.join("; ", archives);
+        RestorePlanner.Latest latest = planner.latest();
+        RestorePoint point = latest.plan().point();
+        return new Found(List.of(vault.location), point, latest.plan().later(), latest.missing(),
+                sequelsOf(cluster, point.timeMicros()));
     }
 
     /** What the ledger may have done after a time without this archive. */
-    private Optional<String> sequelOf(String cluster, long timeMicros) throws IOException {
+    private List<String> sequelsOf(String cluster, long timeMicros) throws IOException {
         var archive = new ClusterArchive(vault.store, cluster);
         boolean cameBack = archive.moveAfter(0).map(ClusterArchive.Move::successor)
                 .filter(next -> next.location().equals(vault.location.text())).map(ArchiveSettings::sinceMicros)
                 .filter(since -> since < timeMicros).isPresent();
-        if (cameBack && Claims.in(archive).successor().isEmpty()) return Optional.empty();
-        List<String> others = Sequels.of(new TakeOver.Place(vault.location, cluster), timeMicros);
-        return others.isEmpty() ? Optional.empty() : Optional.of(goesOnIn(others));
+        if (cameBack && Claims.in(archive).successor().isEmpty()) return List.of();
+        return Sequels.of(new TakeOver.Place(vault.location, cluster), timeMicros);
     }
 }

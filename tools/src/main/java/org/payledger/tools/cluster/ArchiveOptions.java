@@ -98,7 +98,8 @@ public final class ArchiveOptions {
         if (!archive.path("location").isString()) return NO_ARCHIVE;
         String place = "The archive in " + archive.path("location").asString();
         if (!archive.path("restorable_until").isString())
-            return place + " cannot restore any time yet, or the nodes have yet to read it.";
+            return "No time is known yet to which the archive in " + archive.path("location").asString()
+                    + " can restore.";
         return place + " can restore from " + archive.path("restorable_from").asString() + " to "
                 + archive.path("restorable_until").asString()
                 + archive.path("gaps").valueStream()

@@ -41,7 +41,6 @@ import org.payledger.ledger.model.SlotMap;
 import org.payledger.server.archive.RestorePoint;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Placement;
-import org.payledger.server.process.TimeDaemon;
 import org.payledger.storage.files.Disk;
 import org.payledger.storage.lsm.CheckpointFiles;
 import org.payledger.tools.cli.MapAnswers;
@@ -75,8 +74,7 @@ class BackupTest {
     }
 
     private static void aCaptureWaitsForACheckOfTheClocks(TestCluster restored, LedgerClient ledger, String hold) {
-        // A machine's time daemon makes the check by itself.
-        if (TimeDaemon.read().isEmpty()) onlyARightClockPassesTheCheck(ledger);
+        onlyARightClockPassesTheCheck(ledger);
         restored.run("cluster", "advance-time");
         ledger.captureHold("capture", hold, new Capture(1, 0)).join().orThrow();
     }
@@ -150,7 +148,7 @@ class BackupTest {
         assertThat(backups()).hasSize(1);
 
         assertThat(restore(vault().root).out()).contains("Restored the ledger as of");
-        try (TestCluster restored = TestCluster.start(root.resolve("new"))) {
+        try (TestCluster restored = TestCluster.startWithNoTimeDaemon(root.resolve("new"))) {
             LedgerClient ledger = restored.client().build();
             assertThat(balances(ledger, ledger.snapshot().asOf())).isEqualTo(expected);
             assertThat(paid.values()).anyMatch(payment -> payment.created().isAfter(asOf));

@@ -78,6 +78,35 @@ class RestorePurposeTest {
     }
 
     @Test
+    void noAsOfIsOfferedOrTakenWithoutNamingTheLaterClusterThatItGivesUp() throws Exception {
+        Path old;
+        try (TestCluster first = ledgers.startNew("old")) {
+            old = ledgers.folderOf(first);
+            for (String account : List.of("a", "b", "c", "d"))
+                archived(first, account);
+        }
+        String successor;
+        try (TestCluster second = ledgers.startRestored("second", "--take-over", "--from", archive, "--archive",
+                archive)) {
+            archived(second, "bob");
+            successor = ledgers.folderOf(second).toString();
+        }
+        List<Path> chunks = SmallLedgers.find(old, "/log/[0-9]+");
+        Path hole = chunks.get(chunks.size() - 2);
+        Files.delete(hole);
+
+        assertRefused(ledgers.restore("copy", "--from", old), hole + " is missing", successor, "--as-of");
+        // A restore by 0.6.0 left no claim.
+        Disk.deleteTree(old.resolve("claims"));
+        TestCluster.Run refused = takeOver("third", old);
+        assertRefused(refused, hole + " is missing", successor, "--as-of");
+        TestCluster.Run done = ledgers.restore("third", "--take-over", "--from", old, "--as-of",
+                refused.err().strip().replaceFirst("(?s).*--as-of ", ""));
+        assertThat(done.status()).as("%s", done).isZero();
+        assertThat(done.err()).contains("gives up", successor);
+    }
+
+    @Test
     void aReplacedClustersArchiveNamesThatOfItsSuccessor() throws Exception {
         stoppedCluster();
         Path elsewhere = ledgers.root().resolve("elsewhere");
@@ -212,6 +241,20 @@ class RestorePurposeTest {
                             .isEqualTo(Files.readAttributes(archive, "unix:uid,gid,mode"));
                     assertThat(Files.getOwner(folder.resolve("origin"))).isEqualTo(Files.getOwner(archive));
                 });
+    }
+
+    @Test
+    void aNewArchiveDirectoryIsLeftToWhoeverHadTheOldOne() throws Exception {
+        stoppedCluster();
+        Files.setPosixFilePermissions(archive, PosixFilePermissions.fromString("rwxrwx---"));
+        if (Files.getAttribute(archive, "unix:uid").equals(0)) Files.setAttribute(archive, "unix:uid", 7400);
+        Path next = ledgers.root().resolve("next");
+
+        assertThat(ledgers.restore("new", "--take-over", "--from", archive, "--archive", next).status()).isZero();
+
+        assertThat(List.of(next, Disk.list(next).getFirst())).allSatisfy(
+                folder -> assertThat(Files.readAttributes(folder, "unix:uid,gid,mode"))
+                        .isEqualTo(Files.readAttributes(archive, "unix:uid,gid,mode")));
     }
 
     @Test

@@ -2,11 +2,13 @@ package org.payledger.tools.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,7 +36,7 @@ class OverruledTransactionsTest {
             cluster.run("verify");
             nodes.kill(2);
             String lost = payOut(ledger, "lost");
-            nodes.stop(0);
+            nodes.kill(0);
             nodes.kill(1);
             cluster.restartUntilItListens(2);
             TestCluster.Run order = TestCluster.command("cluster", "force-quorum", "--dir",
@@ -61,23 +63,17 @@ class OverruledTransactionsTest {
     void aClusterThatWasTakenOverListsWhatItsArchiveLacked(@TempDir Path dir) throws Exception {
         Path archive = dir.resolve("archive");
         Path away = dir.resolve("away");
-        TestCluster.command("init", "--dir", dir.resolve("old").toString(), "--shards", "1", "--archive",
-                archive.toString(),
-                "127.0.0.1:" + LocalCluster.freePorts(2));
-        try (var cluster = TestCluster.start(dir.resolve("old"))) {
+        try (var cluster = startAlone(dir, archive)) {
             LedgerClient ledger = cluster.client().build();
             ledger.createAccount(NewAccount.customer("ann", "USD", 700)).join().orThrow();
             payOut(ledger, "kept");
-            Instant kept = ledger.snapshot().asOf();
-            cluster.awaitStatus(status -> Instant
-                    .parse(status.at("/archive/restorable_until").stringValue(Instant.EPOCH.toString())).isAfter(kept));
+            awaitArchive(cluster, ledger);
             Files.move(archive, away);
             String lost = payOut(ledger, "lost");
-            cluster.nodes().stop(0);
+            cluster.nodes().kill(0);
             Disk.deleteTree(archive);
             Files.move(away, archive);
-            assertThat(TestCluster.command("restore", "--take-over", "--from", archive.toString(), "--dir",
-                    dir.resolve("new").toString(), "127.0.0.1:" + LocalCluster.freePorts(2)).status()).isZero();
+            assertThat(takeOver(dir, archive).status()).isZero();
 
             cluster.nodes().start(0);
 
@@ -102,6 +98,56 @@ class OverruledTransactionsTest {
                 Thread.sleep(100);
             assertThat(list).as("the list of the first takeover").doesNotExist();
         }
+    }
+
+    @Test
+    void itAlsoListsWhatLiesBehindAHoleInTheArchivedLog(@TempDir Path dir) throws Exception {
+        Path archive = dir.resolve("archive");
+        try (var cluster = startAlone(dir, archive)) {
+            LedgerClient ledger = cluster.client().build();
+            ledger.createAccount(NewAccount.customer("ann", "USD", 700)).join().orThrow();
+            payOut(ledger, "kept");
+            awaitArchive(cluster, ledger);
+            int whole = chunksIn(archive).size();
+            awaitArchive(cluster, ledger);
+            String lost = payOut(ledger, "lost");
+            while (chunksIn(archive).size() < whole + 2)
+                awaitArchive(cluster, ledger);
+            awaitArchive(cluster, ledger);
+            cluster.nodes().kill(0);
+            Files.delete(chunksIn(archive).get(whole));
+            String offered = takeOver(dir, archive).err().replaceFirst("(?s).*(20\\d\\d-\\S+Z).*", "$1");
+            assertThat(takeOver(dir, archive, "--as-of", offered).status()).isZero();
+
+            cluster.nodes().start(0);
+
+            Path list = cluster.nodes().directory(0).data().resolve("taken-over/shard-0.jsonl");
+            assertThat(linesOf(list)).singleElement().asString().contains(lost);
+        }
+    }
+
+    private static TestCluster startAlone(Path dir, Path archive) throws Exception {
+        TestCluster.command("init", "--dir", dir.resolve("old").toString(), "--shards", "1", "--archive",
+                archive.toString(), "127.0.0.1:" + LocalCluster.freePorts(2));
+        return TestCluster.start(dir.resolve("old"));
+    }
+
+    private static void awaitArchive(TestCluster cluster, LedgerClient ledger) throws InterruptedException {
+        Instant now = ledger.snapshot().asOf();
+        cluster.awaitStatus(status -> Instant
+                .parse(status.at("/archive/restorable_until").stringValue(Instant.EPOCH.toString())).isAfter(now));
+    }
+
+    /** It reads only names, since drafts come and go meanwhile. */
+    private static List<Path> chunksIn(Path archive) throws IOException {
+        Path stretch = Disk.list(Disk.list(archive).getFirst().resolve("shard-0")).getFirst();
+        return Disk.list(stretch.resolve("log")).stream().filter(file -> !file.toString().endsWith(".draft")).toList();
+    }
+
+    private static TestCluster.Run takeOver(Path dir, Path archive, String... options) throws IOException {
+        return TestCluster.command(Stream.concat(Stream.of("restore", "--take-over", "--from", archive.toString(),
+                "--dir", dir.resolve("new").toString(), "127.0.0.1:" + LocalCluster.freePorts(2)), Stream.of(options))
+                .toArray(String[]::new));
     }
 
     private static List<String> linesOf(Path list) throws Exception {

@@ -20,7 +20,7 @@ final class TakenOverTest extends ArchivedShard {
         var takeOver = TakeOver.from(
                 List.of(new TakeOver.Place(new Location(Bucket.SETTINGS.location()), stored.cluster())),
                 _ -> archive.store);
-        takeOver.claim("new", null, () -> script.runFor(6));
+        takeOver.claim("new", null, new TakeOver.Source(stored.cluster(), 0), () -> script.runFor(6));
 
         archive.bucket.failing.clear();
         script.runFor(5);
@@ -29,6 +29,30 @@ final class TakenOverTest extends ArchivedShard {
         assertThat(problems()).contains("delete simulated:" + archive.store.namesWith("/claims/").getFirst());
         archive.store.namesWith("/claims/").forEach(archive.store.objects::remove);
         assertThat(archive.balanceAfterADeposit()).isEqualTo(2);
+    }
+
+    @Test
+    void disksFromBeforeAMoveThatLeftNoNoteFindTheClaimToo() throws IOException {
+        var moved = new SimulatedStore(() -> 0);
+        archive.bucket.apart.put(MOVED, _ -> moved);
+        cluster.ids().forEach(id -> archive.bucket.failing.put(id, 1.0));
+        var copies = cluster.ids().stream().map(id -> cluster.machine(id).disk().snapshot()).toList();
+        archive.setArchive(0, MOVED);
+        script.runFor(10);
+        for (int id : cluster.ids()) {
+            cluster.machine(id).losePower();
+            cluster.machine(id).disk().restore(copies.get(id));
+            cluster.invariants.excuseLoss(id);
+        }
+        cluster.invariants.forgetStates(0, 0);
+        archive.bucket.failing.clear();
+
+        TakeOver.from(List.of(new TakeOver.Place(new Location(MOVED), stored.cluster())),
+                location -> location.text().equals(MOVED) ? moved : archive.store)
+                .claim("new", null, new TakeOver.Source(stored.cluster(), 0), () -> script.runFor(6));
+        script.start(0, 1, 2);
+
+        assertNeverLed();
     }
 
     @Test
