@@ -33,7 +33,7 @@ public record Extent(Stretch stretch, List<Checkpoint.Name> checkpoints, Chunk.@
                 Math.max(untilMicros(), checkpoints.isEmpty() ? -1 : checkpoints.getLast().timeMicros()));
     }
 
-    private long cappedAmong(List<Extent> all, long timeMicros) {
+    long cappedAmong(List<Extent> all, long timeMicros) {
         return all.stream().filter(other -> Stretch.BY_RANK.compare(other.stretch, stretch) > 0)
                 .mapToLong(other -> Math.min(other.fromMicros(), other.partedFrom(stretch)) - 1)
                 .reduce(timeMicros, Math::min);

@@ -110,8 +110,8 @@ public final class Pruner {
                 .toList())
             noteFilesOf(stretch, name);
         if (!hasEnded) return;
-        for (String empty : List.of(ShardArchive.LOG, ShardArchive.CHECKPOINTS, ShardArchive.KEPT, ""))
-            store.delete(folder + empty);
+        for (String rest : List.of(ShardArchive.LOG, ShardArchive.CHECKPOINTS, ShardArchive.KEPT, ShardArchive.REACH, ""))
+            store.delete(folder + rest);
     }
 
     /** A damaged checkpoint may yet be put right, and might need any file that is older than itself. */

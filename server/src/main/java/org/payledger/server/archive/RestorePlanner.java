@@ -60,8 +60,11 @@ public final class RestorePlanner {
     /** @param beginMicros the time at which the chunk before {@code end} ended */
     private record Way(RestorePoint.Route route, Checkpoint start, long beginMicros, Standing end) {}
 
-    /** How far apart the logs of shards that stopped together may end, if one was changing its leader. */
-    private static final long LAST_UPLOADS_MICROS = TimeUnit.SECONDS.toMicros(30);
+    /** @param notedMicros how far its leaders have noted that its log reaches */
+    private record Survey(List<Extent> extents, long notedMicros) {}
+
+    /** As much as the loss of every node may cost. */
+    private static final long LAST_UPLOADS_MICROS = TimeUnit.SECONDS.toMicros(10);
 
     private final ClusterArchive archive;
     private final ClusterArchive.Origin origin;
@@ -69,6 +72,7 @@ public final class RestorePlanner {
     private final Consumer<String> warn;
     private final List<List<Extent>> extents = new ArrayList<>();
     private final List<Coverage> coverage = new ArrayList<>();
+    private long notedMicros = -1;
 
     /** Surveys the archive. What is added to it later is not seen. */
     public RestorePlanner(ClusterArchive archive, Executor executor, Consumer<String> warn) throws IOException {
@@ -77,7 +81,9 @@ public final class RestorePlanner {
         this.warn = warn;
         origin = archive.origin();
         for (int known = origin.genesis().shards(); known > extents.size();) {
-            for (List<Extent> found : forShards(extents.size(), known, shard -> archive.shard(shard).survey())) {
+            for (Survey survey : forShards(extents.size(), known, shard -> surveyOf(archive.shard(shard)))) {
+                List<Extent> found = survey.extents;
+                notedMicros = Math.max(notedMicros, survey.notedMicros);
                 coverage.add(Coverage.of(extents.size(), found));
                 extents.add(found);
                 found.stream().map(Extent::damage).filter(Objects::nonNull).forEach(warn);
@@ -85,6 +91,14 @@ public final class RestorePlanner {
             known = coverage.stream().flatMap(shard -> shard.growth().stream()).mapToInt(Standing.Growth::shards)
                     .reduce(known, Math::max);
         }
+    }
+
+    private static Survey surveyOf(ShardArchive shard) throws IOException {
+        List<Extent> all = shard.survey();
+        long noted = -1;
+        for (Extent extent : all)
+            noted = Math.max(noted, extent.cappedAmong(all, shard.notedReach(extent.stretch())));
+        return new Survey(all, noted);
     }
 
     static String beyond(BadObject chunk, long reachedMicros) {
@@ -199,8 +213,8 @@ public final class RestorePlanner {
         List<List<Extent>> shards = new ArrayList<>(extents);
         for (int shard = archive.lastShard(); shard >= extents.size(); shard--)
             shards.add(archive.shard(shard).survey());
-        return shards.stream().flatMapToLong(all -> all.stream().mapToLong(each -> each.seenMicrosAmong(all))).max()
-                .orElse(-1);
+        return shards.stream().flatMapToLong(all -> all.stream().mapToLong(each -> each.seenMicrosAmong(all)))
+                .reduce(notedMicros, Math::max);
     }
 
     private Optional<String> earlyEndAt(long timeMicros, long seen) {

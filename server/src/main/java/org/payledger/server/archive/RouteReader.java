@@ -1,10 +1,8 @@
 package org.payledger.server.archive;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -15,7 +13,7 @@ import org.payledger.consensus.LogEntry;
 import org.payledger.server.objects.BadObject;
 import org.payledger.server.objects.ObjectStore;
 
-/** Reads back what a restore of one shard's present state needs. It reads a chunk again only if its size or date has changed. */
+/** Reads back what a restore of one shard needs. It reads a chunk again only if its size or date has changed. */
 public final class RouteReader {
     /**
      * Entries whose chunk is missing or damaged.
@@ -42,11 +40,33 @@ public final class RouteReader {
         } catch (BadObject e) {
             return Optional.of(new Break(e, null, null));
         }
+        return firstBreak(stretch, chunksFrom(stretch, from), from.chunk(), endIndex);
+    }
+
+    /**
+     * The same for the last chunks before a checkpoint, and for its first, which can be mended only from the one before it.
+     *
+     * @param earlier the checkpoint before that one. What lies before it is forgotten
+     */
+    public Optional<Break> firstBreakUpTo(Stretch stretch, Checkpoint.Name earlier, Checkpoint.Name to, int count,
+            long endIndex) throws IOException {
+        sound.values().removeIf(last -> last < earlier.chunk());
+        NavigableMap<Long, ObjectStore.Listed> chunks = chunksFrom(stretch, earlier);
+        long start = chunks.headMap(to.chunk(), false).descendingKeySet().stream().skip(count).findFirst()
+                .orElse(earlier.chunk());
+        return firstBreak(stretch, chunks, start, Math.min(to.chunk() + 1, endIndex));
+    }
+
+    private NavigableMap<Long, ObjectStore.Listed> chunksFrom(Stretch stretch, Checkpoint.Name from) throws IOException {
         NavigableMap<Long, ObjectStore.Listed> chunks = new TreeMap<>();
         archive.store().list(archive.folderOf(stretch) + ShardArchive.LOG, Chunk.nameOf(from.chunk() - 1)).stream()
                 .filter(each -> Chunk.isName(each.name())).forEach(each -> chunks.put(Long.valueOf(each.name()), each));
-        sound.keySet().retainAll(new HashSet<>(chunks.values()));
-        for (long previous = 0, first = from.chunk(); first < endIndex;) {
+        return chunks;
+    }
+
+    private Optional<Break> firstBreak(Stretch stretch, NavigableMap<Long, ObjectStore.Listed> chunks, long start,
+            long endIndex) throws IOException {
+        for (long previous = 0, first = start; first < endIndex;) {
             try {
                 long last = lastOf(stretch, first, chunks.get(first));
                 previous = first;
@@ -63,11 +83,7 @@ public final class RouteReader {
     public void mend(Stretch stretch, Chunk.Head before, List<LogEntry> entries, Standing end, Path scratch)
             throws IOException {
         Chunk chunk = Chunk.of(before.cluster(), before.shard(), before.last() + 1, entries, end);
-        try {
-            archive.store().upload(archive.chunkName(stretch, chunk.head.first()), Files.write(scratch, chunk.bytes));
-        } finally {
-            Files.deleteIfExists(scratch);
-        }
+        archive.replace(archive.chunkName(stretch, chunk.head.first()), chunk.bytes, scratch);
     }
 
     private long lastOf(Stretch stretch, long first, ObjectStore.@Nullable Listed listed) throws IOException {

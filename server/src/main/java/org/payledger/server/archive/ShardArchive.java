@@ -1,6 +1,7 @@
 package org.payledger.server.archive;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +18,11 @@ public record ShardArchive(ClusterArchive cluster, int shard) {
     static final String LOG = "log/";
     static final String CHECKPOINTS = "checkpoints/";
     static final String KEPT = "kept/";
+    static final String REACH = "reach";
+
+    private static final Sealed<Reach> REACH_FORMAT = new Sealed<>(0x504c4148, Reach.class);
+
+    private record Reach(long timeMicros) {}
 
     ObjectStore store() {
         return cluster.store();
@@ -79,6 +85,28 @@ public record ShardArchive(ClusterArchive cluster, int shard) {
         }
         for (long first = route.checkpoint().chunk(); first <= route.lastChunk();)
             first += entries(route.stretch(), first).size();
+    }
+
+    /** Notes beside a stretch's log that this has reached a time, which shows it if the log's end is lost. */
+    public void noteReach(Stretch stretch, long timeMicros, Path scratch) throws IOException {
+        replace(folderOf(stretch) + REACH, REACH_FORMAT.seal(new Reach(timeMicros)), scratch);
+    }
+
+    /** The latest such time, or -1. */
+    long notedReach(Stretch stretch) throws IOException {
+        try {
+            return REACH_FORMAT.read(store(), folderOf(stretch) + REACH).timeMicros;
+        } catch (BadObject _) {
+            return -1;
+        }
+    }
+
+    void replace(String name, byte[] bytes, Path scratch) throws IOException {
+        try {
+            store().upload(name, Files.write(scratch, bytes));
+        } finally {
+            Files.deleteIfExists(scratch);
+        }
     }
 
     void add(Stretch stretch, Checkpoint.Name name, Checkpoint checkpoint) throws IOException {

@@ -14,27 +14,34 @@ import org.payledger.server.archive.Checkpoint;
 import org.payledger.server.archive.Chunk;
 import org.payledger.server.archive.Extent;
 import org.payledger.server.archive.RouteReader;
-import org.payledger.server.archive.Stretch;
+import org.payledger.server.archive.ShardArchive;
 import org.payledger.server.host.ShardHost;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Makes sure, once a minute, that the archive could restore the present state of a shard that this node leads. A bad chunk is
- * written again from the replicas' log. Any other damage calls for a new checkpoint. It belongs to the cluster's loop.
+ * written again from the replicas' log. Any other damage calls for a new checkpoint. The log just before a new
+ * checkpoint is looked after too, for as long as replicas keep it. It belongs to the cluster's loop.
  */
 final class LogCheck {
     private static final Logger LOG = LoggerFactory.getLogger(LogCheck.class);
     private static final long EVERY_NANOS = TimeUnit.MINUTES.toNanos(1);
+    /** Replicas keep 10 to 20 minutes of log, unless it grows fast. */
+    private static final int KEPT_MINUTES = 10;
+    private static final int KEPT_CHUNKS = KEPT_MINUTES * 15;
 
     private final ShardHost host;
     private final Loop loop;
     private final Destination destination;
     private final Peers peers;
     private final Path scratch;
+    private final ShardArchive archive;
     private final RouteReader reader;
     private boolean busy;
     private long checkedNanos;
+    private Checkpoint.@Nullable Name newest;
+    private int looksBackLeft;
     private Checkpoint.@Nullable Name spoiled;
     private @Nullable String problem;
 
@@ -44,7 +51,8 @@ final class LogCheck {
         this.destination = destination;
         this.peers = peers;
         this.scratch = scratch;
-        reader = new RouteReader(destination.archive.shard(host.number()));
+        archive = destination.archive.shard(host.number());
+        reader = new RouteReader(archive);
         checkedNanos = loop.nanoTime();
     }
 
@@ -65,27 +73,55 @@ final class LogCheck {
         if (busy || loop.nanoTime() - checkedNanos < EVERY_NANOS || last == null || extent.checkpoints().isEmpty())
             return;
         busy = true;
+        // Looking back comes first, since it can mend the latest checkpoint's first chunk.
+        lookBack(extent, last, latest, chunkBytes)
+                .thenCompose(mended -> mended ? completedFuture(true) : checkPresent(extent, last, latest, chunkBytes))
+                .whenComplete((mended, _) -> {
+                    busy = false;
+                    if (mended == null || !mended) checkedNanos = loop.nanoTime();
+                });
+    }
+
+    private CompletableFuture<Boolean> checkPresent(Extent extent, Chunk.Head last, LogMark latest, int chunkBytes) {
         Checkpoint.Name from = extent.checkpoints().getLast();
-        destination.write(_ -> reader.firstBreak(extent.stretch(), from, last.first())).thenCompose(found -> {
+        return destination.write(_ -> reader.firstBreak(extent.stretch(), from, last.first())).thenCompose(found -> {
             problem = found.map(broken -> broken.fault().getMessage()).orElse(null);
-            if (found.isEmpty()) return completedFuture(false);
-            return mend(extent.stretch(), found.get(), latest, chunkBytes).exceptionally(_ -> false)
-                    .thenApplyAsync(mended -> {
-                        LOG.error("{}. {}", problem, mended ? "It has been written again" : "A new checkpoint is due");
-                        if (!mended) spoiled = from;
-                        return mended;
-                    }, loop);
-        }).whenComplete((mended, _) -> {
-            busy = false;
-            if (mended == null || !mended) checkedNanos = loop.nanoTime();
+            if (found.isEmpty()) {
+                return destination.write(_ -> {
+                    archive.noteReach(extent.stretch(), extent.untilMicros(), scratch);
+                    return false;
+                });
+            }
+            return mend(extent, found.get(), latest, chunkBytes).thenApplyAsync(mended -> {
+                LOG.error("{}. {}", problem, mended ? "It has been written again" : "A new checkpoint is due");
+                if (!mended) spoiled = from;
+                return mended;
+            }, loop);
         });
     }
 
-    private CompletableFuture<Boolean> mend(Stretch stretch, RouteReader.Break broken, LogMark latest, int chunkBytes) {
+    private CompletableFuture<Boolean> lookBack(Extent extent, Chunk.Head last, LogMark latest, int chunkBytes) {
+        List<Checkpoint.Name> all = extent.checkpoints();
+        if (!all.getLast().equals(newest)) looksBackLeft = KEPT_MINUTES;
+        newest = all.getLast();
+        if (all.size() < 2 || looksBackLeft == 0) return completedFuture(false);
+        looksBackLeft--;
+        return destination.write(_ -> reader.firstBreakUpTo(extent.stretch(), all.get(all.size() - 2), all.getLast(),
+                KEPT_CHUNKS, last.first()))
+                .thenCompose(found -> found.isEmpty()
+                        ? completedFuture(false)
+                        : mend(extent, found.get(), latest, chunkBytes).whenCompleteAsync((mended, _) -> LOG.error("{}. {}",
+                                found.get().fault().getMessage(),
+                                mended ? "It has been written again" : "Some earlier times cannot be restored"), loop));
+    }
+
+    /** It does not fail. What it writes ends before the next checkpoint's first chunk, which must keep its name. */
+    private CompletableFuture<Boolean> mend(Extent extent, RouteReader.Break broken, LogMark latest, int chunkBytes) {
         Chunk.Head before = broken.before();
         Chunk.Head after = broken.after();
         if (before == null || after == null) return completedFuture(false);
-        long count = after.first() - before.last() - 1;
+        long count = extent.checkpoints().stream().mapToLong(Checkpoint.Name::chunk)
+                .filter(chunk -> chunk > before.last() + 1).reduce(after.first(), Math::min) - before.last() - 1;
         return host.replica().appliedLog().read(before.last(), before.lastHash(), latest, chunkBytes)
                 .thenComposeAsync(own -> own.isPresent()
                         ? completedFuture(own)
@@ -94,10 +130,10 @@ final class LogCheck {
                     if (kept.isEmpty() || kept.get().size() < count) return completedFuture(false);
                     List<LogEntry> entries = kept.get().subList(0, (int) count);
                     return destination.write(_ -> {
-                        reader.mend(stretch, before, entries,
+                        reader.mend(extent.stretch(), before, entries,
                                 after.end().following(before.end(), Shipper.earliestEnd(entries)), scratch);
                         return true;
                     });
-                });
+                }).exceptionally(_ -> false);
     }
 }

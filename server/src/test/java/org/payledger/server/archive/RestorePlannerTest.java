@@ -17,7 +17,6 @@ import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Forcing;
 import org.payledger.server.objects.Location;
-import org.payledger.testkit.KnownIssue;
 
 /** Whether the latest time that can be restored is the end of the history. Shard 0's log is whole, and ends after 1,000 s. */
 final class RestorePlannerTest {
@@ -47,7 +46,6 @@ final class RestorePlannerTest {
     }
 
     @Test
-    @KnownIssue(symptom = "what is missing")
     void aLogThatLacksItsLastFewUploadsIsNamed() throws IOException {
         log(1, FIRST, 975, List.of());
         assertThat(missing()).as("what is missing").isPresent();

@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.server.archive.Checkpoint;
+import org.payledger.server.archive.ClusterArchive;
 import org.payledger.testkit.KnownIssue;
 
 /** Damage to the archive is found while the nodes can still make up for it. */
@@ -111,7 +115,6 @@ final class ArchiveRepairTest {
     }
 
     @Test
-    @KnownIssue(symptom = "/log/[0-9]{18} is missing")
     void aTimeBeforeTheLatestCheckpointCanBeRestoredThoughItsChunkWasLost() throws IOException {
         archive.depositAndShip();
         long time = archive.depositAndShip();
@@ -121,6 +124,67 @@ final class ArchiveRepairTest {
         spoil(archive.store, chunk, true);
         archive.script.runFor(130);
         assertThat(archive.balanceAt(time)).isEqualTo(2);
+    }
+
+    @Test
+    void chunksOnBothSidesOfTheLatestCheckpointAreWrittenAgain() throws IOException {
+        archive.depositAndShip();
+        archive.depositAndShip();
+        archive.passDays(1, 1);
+        long time = archive.depositAndShip();
+        archive.depositAndShip();
+        Checkpoint.Name latest = new ClusterArchive(archive.store, archive.cluster.map().cluster()).shard(0).survey()
+                .getLast().checkpoints().getLast();
+        List<String> chunks = archive.store.namesWith("/log/");
+        int after = chunks.indexOf(archive.store.namesWith("/log/%018d".formatted(latest.chunk())).getFirst());
+        chunks.subList(after - 1, after + 1).forEach(chunk -> spoil(archive.store, chunk, true));
+
+        archive.script.runFor(200);
+
+        assertThat(archive.balanceAt(latest.timeMicros() - 1)).isEqualTo(2);
+        assertThat(archive.balanceAt(time)).isEqualTo(3);
+    }
+
+    @Test
+    @KnownIssue(symptom = "/log/[0-9]{18} is missing")
+    void aLostChunkComesBackThoughNoReplicaHasItsLog() throws IOException {
+        archive.depositAndShip();
+        long time = archive.depositAndShip();
+        String chunk = archive.store.namesWith("/log/").getLast();
+        archive.depositAndShip();
+        archive.passDays(1, 1);
+        archive.takeCheckpoints();
+        spoil(archive.store, chunk, true);
+        archive.script.runFor(130);
+        assertThat(archive.balanceAt(time)).isEqualTo(2);
+    }
+
+    @Test
+    void aRestoreNoticesThatEveryLogHasLostItsEnd() throws IOException {
+        archive.depositAndShip();
+        List<String> kept = archive.store.namesWith("/log/");
+        archive.script.runFor(90);
+        archive.script.kill(0, 1, 2);
+        assertThat(archive.planner().latest().missing()).isEmpty();
+
+        archive.store.namesWith("/log/").stream().filter(chunk -> !kept.contains(chunk))
+                .forEach(archive.store.objects::remove);
+
+        assertThat(archive.planner().latest().missing()).get().asString().contains("the ledger ran until at least");
+    }
+
+    /** It is then byte for byte the archive of a cluster that died at that time. */
+    @Test
+    @KnownIssue(symptom = "what is missing")
+    void aRestoreNoticesThatTheWholeArchiveWentBackInTime() throws IOException {
+        archive.depositAndShip();
+        var earlier = new TreeMap<>(archive.store.objects);
+        archive.script.runFor(90);
+        archive.script.kill(0, 1, 2);
+        archive.store.objects.clear();
+        archive.store.objects.putAll(earlier);
+
+        assertThat(archive.planner().latest().missing()).as("what is missing").isPresent();
     }
 
     @Test
