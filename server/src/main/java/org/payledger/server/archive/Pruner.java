@@ -110,7 +110,8 @@ public final class Pruner {
                 .toList())
             noteFilesOf(stretch, name);
         if (!hasEnded) return;
-        for (String rest : List.of(ShardArchive.LOG, ShardArchive.CHECKPOINTS, ShardArchive.KEPT, ShardArchive.REACH, ""))
+        for (String rest : List.of(ShardArchive.LOG, ShardArchive.CHECKPOINTS, ShardArchive.KEPT, ShardArchive.REACH,
+                ""))
             store.delete(folder + rest);
     }
 

@@ -57,7 +57,8 @@ public final class RouteReader {
         return firstBreak(stretch, chunks, start, Math.min(to.chunk() + 1, endIndex));
     }
 
-    private NavigableMap<Long, ObjectStore.Listed> chunksFrom(Stretch stretch, Checkpoint.Name from) throws IOException {
+    private NavigableMap<Long, ObjectStore.Listed> chunksFrom(Stretch stretch, Checkpoint.Name from)
+            throws IOException {
         NavigableMap<Long, ObjectStore.Listed> chunks = new TreeMap<>();
         archive.store().list(archive.folderOf(stretch) + ShardArchive.LOG, Chunk.nameOf(from.chunk() - 1)).stream()
                 .filter(each -> Chunk.isName(each.name())).forEach(each -> chunks.put(Long.valueOf(each.name()), each));

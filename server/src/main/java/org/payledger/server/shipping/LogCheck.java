@@ -110,9 +110,11 @@ final class LogCheck {
                 KEPT_CHUNKS, last.first()))
                 .thenCompose(found -> found.isEmpty()
                         ? completedFuture(false)
-                        : mend(extent, found.get(), latest, chunkBytes).whenCompleteAsync((mended, _) -> LOG.error("{}. {}",
-                                found.get().fault().getMessage(),
-                                mended ? "It has been written again" : "Some earlier times cannot be restored"), loop));
+                        : mend(extent, found.get(), latest, chunkBytes).whenCompleteAsync(
+                                (mended, _) -> LOG.error("{}. {}",
+                                        found.get().fault().getMessage(),
+                                        mended ? "It has been written again" : "Some earlier times cannot be restored"),
+                                loop));
     }
 
     /** It does not fail. What it writes ends before the next checkpoint's first chunk, which must keep its name. */
