@@ -1,8 +1,6 @@
 package org.payledger.server.archive;
 
 import java.io.IOException;
-import java.io.InterruptedIOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -13,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -56,10 +55,10 @@ public final class TakeOver implements AutoCloseable {
         void to(ClusterArchive archive) throws IOException;
     }
 
-    private static final Duration FORMER_PATIENCE = Duration.ofSeconds(10);
     private static final Sealed<Successor> FORMAT = new Sealed<>(0x504c4154, Successor.class);
 
     private final Function<Location, ObjectStore> opener;
+    private final Executor briefly;
     private final Map<Location, ObjectStore> stores = new HashMap<>();
     private final List<Place> places = new ArrayList<>();
     private final List<String> unreached = new ArrayList<>();
@@ -70,17 +69,24 @@ public final class TakeOver implements AutoCloseable {
     private final Set<String> haveRun = new HashSet<>();
     private @Nullable String claim;
 
-    private TakeOver(Function<Location, ObjectStore> opener) {
+    private TakeOver(Function<Location, ObjectStore> opener, Executor briefly) {
+        this.briefly = briefly;
         this.opener = opener;
+    }
+
+    /** For a caller that only reads, or whose archives cannot hang. */
+    public static TakeOver from(List<Place> sources, Function<Location, ObjectStore> opener) {
+        return from(sources, opener, Runnable::run);
     }
 
     /**
      * Finds where a takeover has to claim, and writes nothing. What cannot be read is {@link #unreached}.
      *
      * @param sources archives of the cluster that is restored, and of any other that may be the ledger
+     * @param briefly runs work that may never end, and waits a while for it
      */
-    public static TakeOver from(List<Place> sources, Function<Location, ObjectStore> opener) {
-        var takeOver = new TakeOver(opener);
+    public static TakeOver from(List<Place> sources, Function<Location, ObjectStore> opener, Executor briefly) {
+        var takeOver = new TakeOver(opener, briefly);
         List<Place> found = new ArrayList<>(sources);
         for (int next = 0; next < found.size(); next++) {
             Place place = found.get(next);
@@ -190,8 +196,8 @@ public final class TakeOver implements AutoCloseable {
      * Nodes that missed a move read only the archive before it, which may have no note of it. That may have been given up for
      * being lost or for hanging, so it must not hold the takeover up.
      */
-    private void tryInFormersOf(Place place, Write write) throws IOException {
-        Thread attempt = Thread.ofPlatform().daemon().start(() -> {
+    private void tryInFormersOf(Place place, Write write) {
+        briefly.execute(() -> {
             List<Place> line = new ArrayList<>(List.of(place));
             for (int next = 0; next < line.size(); next++) {
                 Location location = line.get(next).location;
@@ -206,12 +212,6 @@ public final class TakeOver implements AutoCloseable {
                 }
             }
         });
-        try {
-            attempt.join(FORMER_PATIENCE);
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
-            throw new InterruptedIOException();
-        }
     }
 
     /** The archives of the clusters that have claimed one. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -28,6 +29,8 @@ import org.payledger.tools.cli.CommandFailure;
 
 /** Stops every cluster that a restored one takes over from, or refuses the restore. */
 final class Predecessors implements AutoCloseable {
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
+
     private final RestoreSource.Found source;
     private final ClusterMap successor;
     private final @Nullable Location archive;
@@ -40,7 +43,7 @@ final class Predecessors implements AutoCloseable {
         this.source = source;
         this.successor = successor;
         archive = successor.archive() == null ? null : new Location(successor.archive().location());
-        takeOver = TakeOver.from(find(), Location::openAsGuest);
+        takeOver = TakeOver.from(find(), Location::openAsGuest, Predecessors::runBriefly);
         unreached.addAll(takeOver.unreached());
     }
 
@@ -175,6 +178,14 @@ final class Predecessors implements AutoCloseable {
     private static CommandFailure unclaimed(String why) {
         return new CommandFailure(why + ". So nothing would stop the old cluster from paying beside the new one. If its"
                 + " nodes can never start again, give --old-cluster-is-gone");
+    }
+
+    private static void runBriefly(Runnable work) {
+        try {
+            Thread.ofPlatform().daemon().start(work).join(PATIENCE);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
     }
 
     private static void waitOutUploads() throws IOException {
