@@ -228,11 +228,15 @@ final class Evictions {
                 due.outlastsKeys() ? maps.current().rules().windowMicros() : due.hotMicros());
         if (archive.ageMicros(identity) < probation) return completedFuture(false);
         return new Evictor(calls, host.number()).run(due, era -> {
-            var writer = new VolumeWriter(volumes.at(settings.location(), host.number()), era, pieceBytes, scratch);
+            VolumeFiles files = volumes.at(settings.location(), host.number());
+            var writer = new VolumeWriter(files, era, pieceBytes, scratch);
             var walk = new EraWalk(loop, host, maps.current().rules(), era);
             return walk.run(into(writer)).thenCompose(sums -> walk.onWorker(writer::finish).thenCompose(digest -> {
                 var volume = new Volume(host.number(), era, settings.location(), digest);
-                return readBacks.confirm(host, volume, sums)
+                return readBacks.confirm(host, volume, sums).thenCompose(_ -> loop.offload(Loop.Workers.BACKGROUND, () -> {
+                    files.keepSpare(VolumeFiles.Name.of(volume), scratch);
+                    return true;
+                }))
                         .thenCompose(_ -> requireSameArchive(host, archive, identity))
                         // The mount may have gone since the last upload of the log looked at it.
                         .thenCompose(_ -> archive.write(found -> found))
@@ -300,6 +304,7 @@ final class Evictions {
             }
         }
         target.verify(name);
+        target.keepSpare(name, scratch);
         return volume.at(location);
     }
 }

@@ -7,7 +7,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import org.payledger.ledger.protocol.Volume;
 import org.payledger.runtime.Loop;
@@ -18,8 +20,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Looks for damage to old history, copies a bad object again from the former archive, and otherwise reports it until it is sound.
- * It belongs to the cluster's loop.
+ * Looks for damage to old history, copies a bad object again from its spare or the former archive, and otherwise reports
+ * it until it is sound. It belongs to the cluster's loop.
  */
 final class VolumeChecks {
     private static final Logger LOG = LoggerFactory.getLogger(VolumeChecks.class);
@@ -33,6 +35,8 @@ final class VolumeChecks {
     private final Path scratch;
     private final Map<Integer, Long> listedNanos = new HashMap<>();
     private final Map<Volume, BadObject> faults = new LinkedHashMap<>();
+    /** Those whose spares are bad or missing, as all are after a restore or an upgrade. */
+    private final Queue<Volume> unspared = new ConcurrentLinkedQueue<>();
     private long retryNanos;
 
     VolumeChecks(Loop loop, Volumes volumes, Path scratch) {
@@ -67,7 +71,7 @@ final class VolumeChecks {
                 return true;
             });
         }
-        if (faults.isEmpty() || began - retryNanos < 0) return Chore.DONE;
+        if (faults.isEmpty() || began - retryNanos < 0) return keepSpare(location);
         CompletableFuture<Void> done = Chore.DONE;
         for (Map.Entry<Volume, BadObject> fault : new LinkedHashMap<>(faults).entrySet()) {
             done = done.thenCompose(_ -> loop
@@ -91,7 +95,26 @@ final class VolumeChecks {
                         found.put(volume, bad);
                     });
         }
+        Map<String, Long> spares = files.spares().sizes();
+        for (Volume volume : all) {
+            if (!unspared.contains(volume) && !files.spares().faultsOf(VolumeFiles.Name.of(volume), spares, _ -> volume.equals(due)).isEmpty())
+                unspared.add(volume);
+        }
         return found;
+    }
+
+    /** Makes one volume's spares, so that faults need not wait for all. The next search finds whatever this fails to do. */
+    private CompletableFuture<?> keepSpare(String location) {
+        unspared.removeIf(volume -> !volume.location().equals(location));
+        Volume volume = unspared.poll();
+        if (volume == null) return Chore.DONE;
+        return loop.offload(Loop.Workers.BACKGROUND, () -> {
+            volumes.at(location, volume.shard()).keepSpare(VolumeFiles.Name.of(volume), scratch);
+            return true;
+        }).exceptionally(failure -> {
+            LOG.warn("Could not keep a spare of archived history: {}", Destination.reasonOf(failure));
+            return false;
+        });
     }
 
     /** Returns what is still wrong. */
@@ -100,6 +123,11 @@ final class VolumeChecks {
         VolumeFiles.Name name = VolumeFiles.Name.of(volume);
         List<BadObject> left = files.faultsOf(name, files.sizes(), known.object()::equals);
         if (left.isEmpty()) left = files.faultsOf(name);
+        try {
+            if (!left.isEmpty() && files.copy(name, files.spares(), scratch).isEmpty()) return Optional.empty();
+        } catch (BadObject _) {
+            // The root is bad in both.
+        }
         String former = volume.former();
         if (!left.isEmpty() && former != null
                 && files.copy(name, volumes.at(former, volume.shard()), scratch).isEmpty())

@@ -28,8 +28,12 @@ import org.payledger.ledger.protocol.Volume;
 import org.payledger.server.objects.BadObject;
 import org.payledger.server.objects.ObjectStore;
 
-/** The objects of one shard's volumes, in one store. */
-public record VolumeFiles(ObjectStore store, long ledgerId, int shard) {
+/**
+ * The objects of one shard's volumes, in one store.
+ *
+ * @param isSpare whether these are an archive's second copies, which are read only to mend the first
+ */
+public record VolumeFiles(ObjectStore store, long ledgerId, int shard, boolean isSpare) {
     /** A volume without its place. */
     public record Name(int shard, long first, Digest digest) {
         public static Name of(Volume volume) {
@@ -79,6 +83,20 @@ public record VolumeFiles(ObjectStore store, long ledgerId, int shard) {
     private static final String PIECE = ".piece";
     private static final Pattern NAME = Pattern
             .compile("([0-9]{18})-([0-9a-f]{16})([0-9a-f]{16})(\\" + ROOT + "|\\" + PIECE + ")");
+
+    public VolumeFiles(ObjectStore store, long ledgerId, int shard) {
+        this(store, ledgerId, shard, false);
+    }
+
+    public VolumeFiles spares() {
+        return new VolumeFiles(store, ledgerId, shard, true);
+    }
+
+    /** Gives each object of a volume a sound spare. It throws {@link BadObject} if one has none and is bad itself. */
+    public void keepSpare(Name volume, Path scratch) throws IOException {
+        List<BadObject> faults = spares().copy(volume, this, scratch);
+        if (!faults.isEmpty()) throw faults.getFirst();
+    }
 
     /** The first position of the root or piece that has a name, if it is the name of one. */
     public static OptionalLong positionOf(String name) {
@@ -264,7 +282,7 @@ public record VolumeFiles(ObjectStore store, long ledgerId, int shard) {
     }
 
     private String folder() {
-        return "ledger-" + HexFormat.of().toHexDigits(ledgerId) + "/shard-" + shard + "/";
+        return "ledger-" + HexFormat.of().toHexDigits(ledgerId) + (isSpare ? "/spare-" : "/shard-") + shard + "/";
     }
 
     private static String stem(long first, Digest digest) {

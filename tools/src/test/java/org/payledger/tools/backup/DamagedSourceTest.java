@@ -177,12 +177,12 @@ class DamagedSourceTest {
                 .created();
     }
 
-    /** Returns the first object of a kind. */
+    /** Returns the first object of a kind, whose spare is damaged. */
     private Path evict(TestCluster cluster, Instant upTo, String kind) throws IOException, InterruptedException {
         cluster.run("cluster", "archive", "--hot-days", "0");
         await(cluster, "evicted_until", upTo);
-        return find(Disk.list(archive).stream().filter(each -> each.getFileName().toString().startsWith("ledger-"))
-                .findAny().orElseThrow(), kind).getFirst();
+        return SmallLedgers.withoutSpare(find(Disk.list(archive).stream().filter(each -> each.getFileName().toString().startsWith("ledger-"))
+                .findAny().orElseThrow(), kind).getFirst());
     }
 
     private static List<Path> chunksIn(Path folder) throws IOException {

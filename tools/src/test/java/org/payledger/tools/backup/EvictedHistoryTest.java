@@ -99,14 +99,14 @@ class EvictedHistoryTest {
 
     private void assertDamageIsNamedAndStopsNothing(TestCluster cluster, Path archive) throws Exception {
         Path piece;
-        try (Stream<Path> files = Files.walk(Disk.list(archive).getLast())) {
+        try (Stream<Path> files = Files.walk(Disk.list(archive).getLast().resolve("shard-0"))) {
             piece = files.filter(file -> file.toString().endsWith(".piece"))
                     .max(Comparator.comparingLong(file -> file.toFile().length())).orElseThrow();
         }
         byte[] sound = Files.readAllBytes(piece);
         byte[] damaged = sound.clone();
         damaged[damaged.length - 1] ^= 1;
-        Files.write(piece, damaged);
+        Files.write(SmallLedgers.withoutSpare(piece), damaged);
 
         TestCluster.Run verified = command(cluster, "verify", "--history");
         assertThat(verified.status()).isOne();
@@ -130,7 +130,7 @@ class EvictedHistoryTest {
         List<Path> pieces = Disk.list(folder).stream().filter(file -> file.toString().endsWith(".piece")).toList();
         assertThat(pieces).hasSizeGreaterThan(1);
         for (Path piece : pieces)
-            Files.move(piece, root.resolve(piece.getFileName()));
+            Files.move(SmallLedgers.withoutSpare(piece), root.resolve(piece.getFileName()));
         assertThat(command(cluster, "verify", "--history").out())
                 .contains(pieces.stream().map(Path::toString).toList());
         for (Path piece : pieces)
@@ -143,7 +143,7 @@ class EvictedHistoryTest {
                 .findAny().orElseThrow();
         Path oldest = Disk.list(history.resolve("shard-0")).stream()
                 .filter(file -> file.toString().endsWith(".volume")).findFirst().orElseThrow();
-        for (Path lost : List.of(oldest, history)) {
+        for (Path lost : List.of(SmallLedgers.withoutSpare(oldest), history)) {
             Path aside = Files.move(lost, root.resolve("aside"));
             TestCluster.Run verified = command(cluster, "backup", "--to", archive.toString(), "--verify");
             assertThat(verified.status()).as("without %s", lost).isOne();

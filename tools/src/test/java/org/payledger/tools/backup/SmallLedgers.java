@@ -96,6 +96,13 @@ record SmallLedgers(Path root) {
         Files.write(file, bytes);
     }
 
+    /** Damages the spare of an object of old history, so that the nodes cannot mend it. Returns the object. */
+    static Path withoutSpare(Path object) throws IOException {
+        String folder = object.resolveSibling("").getFileName().toString().replace("shard-", "spare-");
+        Files.writeString(object.resolveSibling("").resolveSibling(folder).resolve(object.getFileName()), "rot");
+        return object;
+    }
+
     private TestCluster.Run write(String command, String name, Object... options) throws IOException {
         return command(List.of(command, "--dir", root.resolve(name), "127.0.0.1:" + LocalCluster.freePorts(2)),
                 options);

@@ -53,6 +53,7 @@ final class ArchiveRepairTest {
     @Test
     void aLostPieceOfOldHistoryIsReportedUntilItIsBack() {
         String piece = evict();
+        loseSpareOf(piece);
         SimulatedStore.Stored sound = Objects.requireNonNull(archive.store.objects.remove(piece));
         archive.passDays(0, 0);
         archive.script.runFor(70);
@@ -70,6 +71,7 @@ final class ArchiveRepairTest {
         archive.setArchive(0, "s3://moved");
         archive.script.runFor(20);
         assertThat(moved.objects.remove(piece)).isNotNull();
+        assertThat(moved.objects.remove(Eras.spareOf(piece))).isNotNull();
         archive.passDays(0, 0);
         assertThat(moved.objects).containsKey(piece);
     }
@@ -93,7 +95,9 @@ final class ArchiveRepairTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void laterHistoryLeavesTheNodesThoughEarlierHistoryIsLost(boolean moves) {
-        archive.store.objects.remove(evict());
+        String piece = evict();
+        loseSpareOf(piece);
+        archive.store.objects.remove(piece);
         SimulatedStore present = moves ? new SimulatedStore(() -> 0) : archive.store;
         if (moves) {
             archive.bucket.apart.put("s3://moved", _ -> present);
@@ -187,13 +191,31 @@ final class ArchiveRepairTest {
         assertThat(archive.planner().latest().missing()).as("what is missing").isPresent();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {".piece", ".volume"})
+    void aLostObjectComesBackWithNoOtherArchive(String kind) {
+        evict();
+        String object = archive.store.namesWith(kind).getFirst();
+        for (String lost : List.of(object, Eras.spareOf(object), object)) {
+            archive.store.objects.remove(lost);
+            archive.passDays(0, 0);
+            assertThat(archive.store.objects).containsKey(lost);
+        }
+        assertThat(archive.problems()).isEmpty();
+    }
+
     @Test
     @KnownIssue(symptom = "the lost piece is back.*to be true but was false")
-    void aLostPieceComesBackWithNoOtherArchive() {
+    void aPieceComesBackThoughItsSpareIsLostToo() {
         String piece = evict();
+        loseSpareOf(piece);
         archive.store.objects.remove(piece);
         archive.passDays(0, 0);
         assertThat(archive.store.objects.containsKey(piece)).as("the lost piece is back").isTrue();
+    }
+
+    private void loseSpareOf(String object) {
+        assertThat(archive.store.objects.remove(Eras.spareOf(object))).isNotNull();
     }
 
     private String evict() {

@@ -47,6 +47,10 @@ final class Eras {
         }
     }
 
+    static String spareOf(String object) {
+        return object.replace("/shard-", "/spare-");
+    }
+
     void tick() {
         cluster.running().forEach(node -> node.hosts().forEach(host -> host.locally(
                 (_, rows) -> new Catalogue(rows).floor() > 0 && cluster.diary.reached.add(Rare.HISTORY_EVICTED))));
@@ -59,9 +63,11 @@ final class Eras {
     }
 
     private void damage() {
-        List<String> names = store.namesWith("ledger-").stream().filter(name -> !damaged.containsKey(name)).toList();
+        List<String> names = store.namesWith("ledger-").stream().filter(name -> name.contains("/shard-") && !damaged.containsKey(name)).toList();
         if (names.isEmpty()) return;
         String name = names.get(random.nextInt(names.size()));
+        // With its spare, the nodes could mend it before the operator does.
+        store.objects.remove(spareOf(name));
         SimulatedStore.Stored sound = Objects.requireNonNull(store.objects.get(name));
         damaged.put(name, new SimulatedStore.Stored(sound.bytes().clone(), sound.modifiedMillis()));
         cluster.diary.note("FAULT: " + name + " is damaged for a while");
