@@ -44,6 +44,13 @@ record FoundersFate(BackgroundGateway gateway) {
                 .thenApply(fate -> fate.dismissed.containsAll(founders));
     }
 
+    /** Completes with whether it is certain that no founder has started the shard so far. */
+    CompletableFuture<Boolean> isUnstarted(ClusterMap map, int shard) {
+        return Era.followsAForcedQuorum(map.version())
+                ? completedFuture(false)
+                : change(map, shard, fate -> fate).thenApply(fate -> !fate.started);
+    }
+
     private CompletableFuture<Fate> change(ClusterMap map, int shard, UnaryOperator<Fate> change) {
         String name = "founders/" + map.cluster() + "/" + shard;
         return gateway.call(ledger -> ledger.register(name)).thenCompose(read -> {

@@ -8,8 +8,10 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,8 @@ final class Founding {
     private final BitSet opened = new BitSet();
     /** The latest map at some time in this process's life. No earlier process opened a shard that it had not founded. */
     private @Nullable CompletableFuture<ClusterMap> early;
+    /** Nor did one open these, which had founders by then, since none of those had started them. */
+    private final Set<Integer> unstarted = ConcurrentHashMap.newKeySet();
     private long retryNanos;
     /** For each shard that is to be founded here, the version of the first map in which this process saw that. */
     private final Map<Integer, Long> namedAt = new TreeMap<>();
@@ -48,9 +52,16 @@ final class Founding {
     /** Finds out, without waiting, which shards are older than this process. */
     void prepare() {
         if (early == null || (early.isCompletedExceptionally() && node.loop().nanoTime() - retryNanos > 0)) {
-            early = node.register().latest().whenComplete((_, _) -> retryNanos = node.loop().nanoTime()
+            early = node.register().latest().thenCompose(this::noteUnstarted).whenComplete((_, _) -> retryNanos = node.loop().nanoTime()
                     + RETRY_NANOS_PER_SHARD * node.map().placements().size());
         }
+    }
+
+    private CompletableFuture<ClusterMap> noteUnstarted(ClusterMap map) {
+        return CompletableFuture.allOf(map.shardsOn(node.self()).stream().filter(map::isFounding)
+                .map(shard -> fate.isUnstarted(map, shard).thenAccept(isSo -> {
+                    if (isSo) unstarted.add(shard);
+                })).toArray(CompletableFuture<?>[]::new)).thenApply(_ -> map);
     }
 
     void opened(int shard) {
@@ -154,6 +165,6 @@ final class Founding {
 
     private boolean isFirstTime(int shard) {
         return !opened.get(shard) && early != null
-                && early.handle((map, _) -> map != null && map.holdersOf(shard).isEmpty()).getNow(false);
+                && early.handle((map, _) -> map != null && (map.holdersOf(shard).isEmpty() || unstarted.contains(shard))).getNow(false);
     }
 }

@@ -119,22 +119,30 @@ final class ReshapingTest {
         }
     }
 
-    /** The founders that are left cannot tell whether the lost one and an earlier disk of the other have served. */
     @Test
-    @KnownIssue(symptom = "its leaders.*not to be empty")
     void aNewShardThatLostItsFoundersWhileItWaitedNeedsNoOrder() {
         try (var script = new Script(1)) {
             loseTheFoundersWhileTheyWait(script);
+            script.runFor(30);
             assertThat(script.cluster.leadersOf(1)).as("its leaders").isNotEmpty();
         }
     }
 
-    /** A founder that has restarted cannot know that it never held the shard, so the other one has no majority. */
+    /** The founders that are left cannot tell whether the lost one and an earlier disk of the other have served. */
     @Test
-    void aNewShardThatLostItsFoundersWhileItWaitedCanBeForced() {
+    @KnownIssue(symptom = "its leaders.*not to be empty")
+    void aNewShardThatLostItsFoundersAsItStartedNeedsNoOrder() {
+        try (var script = new Script(1)) {
+            loseTheFoundersAsTheyStart(script);
+            assertThat(script.cluster.leadersOf(1)).as("its leaders").isNotEmpty();
+        }
+    }
+
+    @Test
+    void aNewShardThatLostItsFoundersAsItStartedCanBeForced() {
         try (var script = new Script(1)) {
             Cluster cluster = script.cluster;
-            loseTheFoundersWhileTheyWait(script);
+            loseTheFoundersAsTheyStart(script);
             assertThat(cluster.map().holdersOf(0)).containsExactlyInAnyOrder(0, 1, 3);
             assertThat(cluster.leadersOf(1)).isEmpty();
 
@@ -155,6 +163,14 @@ final class ReshapingTest {
         script.start(1);
         script.runFor(10);
         script.add(0, 3, 2);
+    }
+
+    private static void loseTheFoundersAsTheyStart(Script script) {
+        Cluster cluster = script.cluster;
+        loseTheFoundersWhileTheyWait(script);
+        cluster.demand("its start", () -> cluster.status(0, 1).isPresent() || cluster.status(1, 1).isPresent());
+        cluster.machine(1).losePower();
+        script.start(1);
         script.runFor(30);
     }
 

@@ -11,19 +11,41 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.consensus.LogEntry;
 import org.payledger.server.archive.Chunk;
 import org.payledger.server.archive.ClusterArchive;
+import org.payledger.server.archive.LastState;
 import org.payledger.server.archive.ShardArchive;
 import org.payledger.server.shipping.ArchiveTerms;
 import org.payledger.server.shipping.Waiver;
 import org.payledger.simulator.Machine;
+import org.payledger.testkit.KnownIssue;
 
 /** A shard that lacks entries of its own archived log does not serve. */
 final class RolledBackDisksTest extends ArchivedShard {
     @Test
     void aLeaderNoticesAnotherHistoryAfterAnOutageThatOutlastsItsLog() throws IOException {
+        assertThat(leadersAfterALongOutage(RolledBackDisksTest::forgeAnEntry)).as("the leaders").isEmpty();
+    }
+
+    @Test
+    @KnownIssue(symptom = "the leaders.*Expecting empty")
+    void itDoesSoThoughTheTermsAgreeAndTheChunkInWhichThatTermBeganIsGone() throws IOException {
+        assertThat(leadersAfterALongOutage(small -> {
+            ShardArchive shard = new ClusterArchive(small.store, small.cluster.map().cluster()).shard(0);
+            long term = LastState.ofEachStretch(shard).getLast().endWithTerm().orElseThrow().term();
+            List<String> earlier = small.store.namesWith("/log/");
+            forgeAnEntry(small, term);
+            earlier.forEach(small.store.objects::remove);
+        })).as("the leaders").isEmpty();
+    }
+
+    private interface Change {
+        void to(ArchiveScript small) throws IOException;
+    }
+
+    private static List<Integer> leadersAfterALongOutage(Change change) throws IOException {
         try (var small = new ArchiveScript(Plan.calm().withCheckpointsEvery(1 << 14))) {
             small.depositAndShip();
             small.cluster.ids().forEach(id -> small.bucket.failing.put(id, 1.0));
-            forgeAnEntry(small);
+            change.to(small);
             for (int left = 2000; left > 0; left--)
                 small.deposit();
             small.takeCheckpoints();
@@ -31,7 +53,7 @@ final class RolledBackDisksTest extends ArchivedShard {
             small.bucket.failing.clear();
             small.script.runFor(40);
 
-            assertThat(small.cluster.leadersOf(0)).as("the leaders").isEmpty();
+            return small.cluster.leadersOf(0);
         }
     }
 
@@ -73,9 +95,13 @@ final class RolledBackDisksTest extends ArchivedShard {
     }
 
     private static void forgeAnEntry(ArchiveScript of) throws IOException {
+        forgeAnEntry(of, 9);
+    }
+
+    private static void forgeAnEntry(ArchiveScript of, long term) throws IOException {
         ShardArchive shard = new ClusterArchive(of.store, of.cluster.map().cluster()).shard(0);
         Chunk.Head end = shard.ends().getLast();
-        shard.append(shard.survey().getLast().stretch(), end.last() + 1, List.of(new LogEntry(9, 9, 0, new byte[0])),
+        shard.append(shard.survey().getLast().stretch(), end.last() + 1, List.of(new LogEntry(term, 9, 0, new byte[0])),
                 end.end());
     }
 

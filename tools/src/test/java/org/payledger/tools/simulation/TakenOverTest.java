@@ -11,6 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.server.archive.Claims;
 import org.payledger.server.archive.TakeOver;
 import org.payledger.server.objects.Location;
+import org.payledger.testkit.KnownIssue;
 
 /** A cluster that a restore has claimed serves no more. */
 final class TakenOverTest extends ArchivedShard {
@@ -108,6 +109,24 @@ final class TakenOverTest extends ArchivedShard {
         Claims.make(stored, Claims.ofTakeOver("new"));
         script.runFor(20);
 
+        script.start(1, 2);
+
+        assertNeverLed();
+    }
+
+    /** The simulated store takes no time, so here it fails for as long as a slow one would keep its answer back. */
+    @Test
+    @KnownIssue(symptom = "\\[a leader\\] Expecting value to be false")
+    void returningNodesThatAreSlowToReadTheClaimElectNobody() throws IOException {
+        cluster.ids().forEach(id -> archive.bucket.failing.put(id, 1.0));
+        script.runFor(1);
+        cluster.machine(2).losePower();
+        script.runFor(20);
+        cluster.machine(1).losePower();
+        Claims.make(stored, Claims.ofTakeOver("new"));
+        script.runFor(20);
+
+        cluster.scheduler.after(Duration.ofSeconds(10), () -> archive.bucket.failing.keySet().retainAll(List.of(0)));
         script.start(1, 2);
 
         assertNeverLed();
