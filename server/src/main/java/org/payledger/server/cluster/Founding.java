@@ -52,8 +52,9 @@ final class Founding {
     /** Finds out, without waiting, which shards are older than this process. */
     void prepare() {
         if (early == null || (early.isCompletedExceptionally() && node.loop().nanoTime() - retryNanos > 0)) {
-            early = node.register().latest().thenCompose(this::noteUnstarted).whenComplete((_, _) -> retryNanos = node.loop().nanoTime()
-                    + RETRY_NANOS_PER_SHARD * node.map().placements().size());
+            early = node.register().latest().thenCompose(this::noteUnstarted)
+                    .whenComplete((_, _) -> retryNanos = node.loop().nanoTime()
+                            + RETRY_NANOS_PER_SHARD * node.map().placements().size());
         }
     }
 
@@ -165,6 +166,8 @@ final class Founding {
 
     private boolean isFirstTime(int shard) {
         return !opened.get(shard) && early != null
-                && early.handle((map, _) -> map != null && (map.holdersOf(shard).isEmpty() || unstarted.contains(shard))).getNow(false);
+                && early.handle(
+                        (map, _) -> map != null && (map.holdersOf(shard).isEmpty() || unstarted.contains(shard)))
+                        .getNow(false);
     }
 }

@@ -233,10 +233,11 @@ final class Evictions {
             var walk = new EraWalk(loop, host, maps.current().rules(), era);
             return walk.run(into(writer)).thenCompose(sums -> walk.onWorker(writer::finish).thenCompose(digest -> {
                 var volume = new Volume(host.number(), era, settings.location(), digest);
-                return readBacks.confirm(host, volume, sums).thenCompose(_ -> loop.offload(Loop.Workers.BACKGROUND, () -> {
-                    files.keepSpare(VolumeFiles.Name.of(volume), scratch);
-                    return true;
-                }))
+                return readBacks.confirm(host, volume, sums)
+                        .thenCompose(_ -> loop.offload(Loop.Workers.BACKGROUND, () -> {
+                            files.keepSpare(VolumeFiles.Name.of(volume), scratch);
+                            return true;
+                        }))
                         .thenCompose(_ -> requireSameArchive(host, archive, identity))
                         // The mount may have gone since the last upload of the log looked at it.
                         .thenCompose(_ -> archive.write(found -> found))

@@ -97,7 +97,8 @@ final class VolumeChecks {
         }
         Map<String, Long> spares = files.spares().sizes();
         for (Volume volume : all) {
-            if (!unspared.contains(volume) && !files.spares().faultsOf(VolumeFiles.Name.of(volume), spares, _ -> volume.equals(due)).isEmpty())
+            if (!unspared.contains(volume)
+                    && !files.spares().faultsOf(VolumeFiles.Name.of(volume), spares, _ -> volume.equals(due)).isEmpty())
                 unspared.add(volume);
         }
         return found;

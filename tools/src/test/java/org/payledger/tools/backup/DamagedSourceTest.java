@@ -181,8 +181,9 @@ class DamagedSourceTest {
     private Path evict(TestCluster cluster, Instant upTo, String kind) throws IOException, InterruptedException {
         cluster.run("cluster", "archive", "--hot-days", "0");
         await(cluster, "evicted_until", upTo);
-        return SmallLedgers.withoutSpare(find(Disk.list(archive).stream().filter(each -> each.getFileName().toString().startsWith("ledger-"))
-                .findAny().orElseThrow(), kind).getFirst());
+        return SmallLedgers.withoutSpare(
+                find(Disk.list(archive).stream().filter(each -> each.getFileName().toString().startsWith("ledger-"))
+                        .findAny().orElseThrow(), kind).getFirst());
     }
 
     private static List<Path> chunksIn(Path folder) throws IOException {

@@ -63,7 +63,8 @@ final class Eras {
     }
 
     private void damage() {
-        List<String> names = store.namesWith("ledger-").stream().filter(name -> name.contains("/shard-") && !damaged.containsKey(name)).toList();
+        List<String> names = store.namesWith("ledger-").stream()
+                .filter(name -> name.contains("/shard-") && !damaged.containsKey(name)).toList();
         if (names.isEmpty()) return;
         String name = names.get(random.nextInt(names.size()));
         // With its spare, the nodes could mend it before the operator does.
