@@ -136,6 +136,7 @@ its test. Those that are still open say so.
 | [A short path](short-path.md) | Shards by demand, a gateway for each, and relays; what only separate machines can answer |
 | [The peak on small machines](small-machines.md) | Pacing measured on 24 to 200 machines, against 0.5.0, and through a partition |
 | [A slow leader on 24 machines](a-slow-leader.md) | The peak against 0.5.0 again, why a shard falls behind, and three rules for clients that were not kept |
+| [A spare of each volume](spare-volumes.md) | A second copy in the same archive, from which the nodes mend old history |
 | [Repair from the archive](repair-from-the-archive.md) | A damaged replica replaces its checkpoint, and keeps its log |
 | [The limits together](limits-together.md) | Three stories that take every pair of the limits on requests |
 | [Withheld time](withheld-time.md) | One rule that moves the lead off a machine that stalls or lags |

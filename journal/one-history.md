@@ -38,10 +38,14 @@ A survivor with no claim stops when it meets a rival's, until it is ordered agai
 - A last copy that lacks a move of slots or a forced quorum, which the archive lacks too, is short of data. A claim holds none.
   With the check of earlier forced quorums left out, `ForcedTogetherTest.theLastCopyCanBeForcedThoughItMissedAForcedQuorum` passed. But a retry got 503 once the rival in `MilestonesTest` was obeyed, and nothing showed that
   mendings which relied on the lost survivor stay right, so that was undone. No second payment was seen.
-- A new shard that has lost most of its founders has no log in the archive, whether it never served or served during an outage (`ReshapingTest.aNewShardThatLostItsFoundersWhileItWaitedNeedsNoOrder`).
+- A new shard that has lost most of its founders has no log in the archive, whether it never served or served during an outage (`ReshapingTest.aNewShardThatLostItsFoundersAsItStartedNeedsNoOrder`).
+  Shard 0 [can tell](bugs/restarted-founder-needs-an-order.md) if it never started.
 
 **Archives that nothing names.** These were reasoned out too. In each, all that the command can read is the same as in a history in which it must go on.
 
 - An archive that missed the note of a move is byte for byte that of a cluster which died then. Only a move that waits for its note would tell, and an archive that is lost could then never be replaced.
 - A survivor and a map that both missed the first archive are those of a cluster that never had one. Setting it could wait for every node, but one dead node would then keep the ledger from its protection, and an old disk would still not know.
 - A move back by 0.6.0 left neither a note nor a time, so its old log looks like one that is merely behind.
+
+A second reader, a model, checked these three for 0.7.0, by reading. They stand for a forced quorum and for a restore, which must start from the one archive that they are given. The first was too wide for a takeover from the *later* archive,
+which [can name the former](bugs/takeover-claims-no-former-archive.md) and now does. A backup that was made after the move names the later archive too, but a restore that is given only the former has no way to find it.

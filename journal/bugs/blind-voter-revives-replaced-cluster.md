@@ -24,4 +24,6 @@ Waiting for a reading that succeeds would let an outage of the archive stop a ro
 **Cost.** Nodes that lead nothing make two listings every 4 s. A replica joins one reading later, which is 3 s if the archive hangs. An election after a start or a partition also waits for the last chunk to be read,
 for at most 3 s. An ordinary change of leader reads nothing.
 
-**What is left.** A node whose reading takes over 3 s counts until that reading ends.
+**What is left.** A node whose reading takes over 3 s counts until that reading ends (`TakenOverTest.returningNodesThatAreSlowToReadTheClaimElectNobody`).
+We tried abstaining until a reading succeeds. That test then passed, but `OneHistoryTest.anOutageOfTheArchiveStopsNoShardWhoseNodesRestartInTurn` failed, since a restarted node never counted again. So it was undone.
+Until an answer comes, a slow archive and one that is down look the same, and any longer wait only moves the limit.

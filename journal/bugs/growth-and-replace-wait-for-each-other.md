@@ -15,5 +15,5 @@ has left the shard's goal.
 **Cost.** While a copy is being called off, one more than the limit may run for a moment.
 
 **What is left.** In 1,800 random orders of deaths, growth, drains and replacements, with restarts in 800 of them, no other change waited for another. But founders are named
-before the roll call, and cannot change until their shard has a leader. If one dies meanwhile and another dies or restarts, the empty shard must be forced
-(`ReshapingTest.aNewShardThatLostItsFoundersWhileItWaitedCanBeForced`).
+before the roll call, and cannot change until their shard has a leader. If one dies meanwhile and another dies, the empty shard must be forced
+(`ReshapingTest.aNewShardThatLostItsFoundersAsItStartedCanBeForced`). A restart [needed that too](restarted-founder-needs-an-order.md).
