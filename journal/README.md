@@ -159,3 +159,4 @@ its test. Those that are still open say so.
 | [Seeds on the way to 0.5.0](seeds-of-0.5.0.md) | The large runs of each simulation, and what failed |
 | [Seeds on the way to 0.6.0](seeds-of-0.6.0.md) | Forced quorums crossed with second losses, growth and wrong clocks, and what failed |
 | [Seeds on the way to 0.7.0](seeds-of-0.7.0.md) | The runs since the archive holds claims, what they cost, and what failed |
+| [Earlier data in 0.7.0](earlier-data-in-0.7.0.md) | The directories, backups and archive of each release, made and opened by the real programs |
