@@ -136,7 +136,8 @@ public final class Node {
         cluster.gossip().carry(hosts);
         cluster.gossip().measure(environment.core(),
                 () -> hosts.all().stream().mapToLong(host -> host.replica().writeNanos()).max().orElse(0));
-        archiver = new Archiver(loop, maps, cluster.register(), hosts, network, environment.directory(),
+        archiver = new Archiver(loop, maps, cluster.register(), cluster.gossip(), hosts, network,
+                environment.directory(),
                 environment.archiving(),
                 background.gateway().calls, volumes, environment.registry());
         inquests = new Inquests(cluster, network, hosts);

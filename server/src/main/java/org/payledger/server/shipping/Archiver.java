@@ -27,6 +27,7 @@ import org.payledger.server.archive.ArchiveStatus;
 import org.payledger.server.archive.ClusterArchive;
 import org.payledger.server.cluster.Chore;
 import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.cluster.Gossip;
 import org.payledger.server.cluster.MapRegister;
 import org.payledger.server.cluster.Maps;
 import org.payledger.server.cluster.Member;
@@ -54,6 +55,7 @@ public final class Archiver implements AutoCloseable {
 
     private final Loop loop;
     private final Maps maps;
+    private final Gossip clocks;
     private final Hosts hosts;
     private final Network network;
     private final NodeDirectory directory;
@@ -88,9 +90,11 @@ public final class Archiver implements AutoCloseable {
     *
     * @param calls those of a gateway on the same loop
     */
-    public Archiver(Loop loop, Maps maps, MapRegister register, Hosts hosts, Network network, NodeDirectory directory,
+    public Archiver(Loop loop, Maps maps, MapRegister register, Gossip clocks, Hosts hosts, Network network,
+            NodeDirectory directory,
             Archiving archiving,
             Calls calls, Volumes volumes, MeterRegistry registry) {
+        this.clocks = clocks;
         this.register = register;
         this.loop = loop;
         this.maps = maps;
@@ -282,7 +286,7 @@ public final class Archiver implements AutoCloseable {
     private Destination open(ArchiveSettings settings) {
         Location location = settings.from(directory.root());
         return new Destination(settings, location, new MeteredStore(archiving.stores().apply(location), registry), maps,
-                loop);
+                loop, clocks);
     }
 
     private void release(Destination old) {

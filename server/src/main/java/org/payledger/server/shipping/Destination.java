@@ -3,6 +3,7 @@ package org.payledger.server.shipping;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,7 @@ import org.payledger.runtime.Loop;
 import org.payledger.server.archive.ArchiveSettings;
 import org.payledger.server.archive.ClusterArchive;
 import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.cluster.Gossip;
 import org.payledger.server.cluster.Maps;
 import org.payledger.server.objects.BadObject;
 import org.payledger.server.objects.Location;
@@ -26,6 +28,7 @@ final class Destination {
 
     private final Maps maps;
     private final Loop loop;
+    private final Gossip clocks;
     /** A map of an earlier version has no identity even for an archive that has long been in use. */
     private final boolean mayBegin;
     private volatile ClusterArchive.@Nullable Origin origin;
@@ -33,7 +36,8 @@ final class Destination {
     private volatile @Nullable Long stamped;
     private volatile @Nullable ArchiveSettings noted;
 
-    Destination(ArchiveSettings settings, Location location, ObjectStore store, Maps maps, Loop loop) {
+    Destination(ArchiveSettings settings, Location location, ObjectStore store, Maps maps, Loop loop, Gossip clocks) {
+        this.clocks = clocks;
         this.settings = settings;
         this.location = location;
         this.maps = maps;
@@ -55,10 +59,19 @@ final class Destination {
         return seen == null ? null : seen.identity();
     }
 
-    /** For how long the archive with an identity has been there, or -1 if another was seen last. */
-    long ageMicros(@Nullable Long identity) {
+    /** When the archive with an identity was begun. It is empty if another was seen last. */
+    OptionalLong begunMicros(@Nullable Long identity) {
         ClusterArchive.Origin seen = origin;
-        return seen == null || !Objects.equals(identity, seen.identity()) ? -1 : loop.wallMicros() - seen.begunMicros();
+        return seen == null || !Objects.equals(identity, seen.identity())
+                ? OptionalLong.empty()
+                : OptionalLong.of(seen.begunMicros());
+    }
+
+    /** Whether it has been there for so long. False if one wrong clock could decide that. */
+    boolean hasLasted(@Nullable Long identity, long micros) {
+        OptionalLong begun = begunMicros(identity);
+        OptionalLong now = clocks.agreedMicros();
+        return begun.isPresent() && now.isPresent() && now.getAsLong() - begun.getAsLong() >= micros;
     }
 
     /**
@@ -88,7 +101,7 @@ final class Destination {
 
     private ClusterArchive.Origin fresh() {
         ClusterMap map = maps.current();
-        return new ClusterArchive.Origin(loop.random().nextLong(), loop.wallMicros(), map.rules(), map.genesis());
+        return new ClusterArchive.Origin(loop.random().nextLong(), clocks.clockMicros(), map.rules(), map.genesis());
     }
 
     private long recognize(ClusterArchive.Origin fresh) throws IOException {

@@ -204,7 +204,7 @@ final class Evictions {
     private CompletableFuture<Void> requireSameArchive(ShardHost host, Destination archive, @Nullable Long identity) {
         return catalogueOf(host)
                 .thenCompose(all -> count(host, all, archive.settings.location(), identity).thenAccept(lacking -> {
-                    long begunMicros = loop.wallMicros() - archive.ageMicros(identity);
+                    long begunMicros = archive.begunMicros(identity).orElse(Long.MAX_VALUE);
                     if (lacking.size() == all.size()
                             && all.stream().anyMatch(volume -> volume.era().time() >= begunMicros))
                         throw new Unavailable("it has none of the shard's earlier volumes", false);
@@ -226,7 +226,7 @@ final class Evictions {
                 evictAfter == null);
         long probation = Math.min(PROBATION_MICROS,
                 due.outlastsKeys() ? maps.current().rules().windowMicros() : due.hotMicros());
-        if (archive.ageMicros(identity) < probation) return completedFuture(false);
+        if (!archive.hasLasted(identity, probation)) return completedFuture(false);
         return new Evictor(calls, host.number()).run(due, era -> {
             VolumeFiles files = volumes.at(settings.location(), host.number());
             var writer = new VolumeWriter(files, era, pieceBytes, scratch);
@@ -242,7 +242,8 @@ final class Evictions {
                         // The mount may have gone since the last upload of the log looked at it.
                         .thenCompose(_ -> archive.write(found -> found))
                         .thenCompose(_ -> keepOn(settings)).thenApplyAsync(latest -> {
-                            if (!settings.withHistory().equals(latest.archive()) || archive.ageMicros(identity) < 0)
+                            if (!settings.withHistory().equals(latest.archive())
+                                    || archive.begunMicros(identity).isEmpty())
                                 throw new Unavailable("the archive has changed", false);
                             return new Command.Evict(volume, sums);
                         }, loop);

@@ -10,6 +10,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.shard.state.Catalogue;
 import org.payledger.server.archive.ArchiveSettings;
 import org.payledger.server.shipping.ArchiveChanges;
@@ -97,6 +99,28 @@ final class ReadBackTest {
 
             archive.script.runFor(30);
             assertThat(floorsOf(archive)).doesNotContain(0L);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oneWrongClockDoesNotDecideAnArchivesAge(boolean beginsIt) {
+        try (var archive = new ArchiveScript(Plan.calm())) {
+            Cluster cluster = archive.script.cluster;
+            archive.deposit();
+            archive.script.runFor(60);
+            archive.store.objects.clear();
+            int leader = cluster.leadersOf(0).getFirst();
+            int other = (leader + 1) % 3;
+            cluster.machine(beginsIt ? other : leader).shiftClock(Duration.ofDays(2));
+            archive.script.runFor(5);
+            archive.setArchive(other, Bucket.SETTINGS.location());
+            archive.bucket.evictAfter = Duration.ofSeconds(30);
+            archive.passDays(0, 0);
+            assertThat(floorsOf(archive)).as("the floors while it is new").containsOnly(0L);
+
+            archive.script.runFor(30);
+            assertThat(floorsOf(archive)).as("the floors afterwards").doesNotContain(0L);
         }
     }
 
