@@ -129,7 +129,7 @@ final class Batcher {
         byte[] body = out.toByteArray();
         Request request = Request.of("POST", path, credentials.apply(body), body,
                 answer -> answer.path("results").size() == batch.items().size(), true);
-        transport.attempt(request, failedAttempts, batch.avoided()).thenAccept(reply -> {
+        transport.attemptBatch(request, failedAttempts, batch.avoided()).thenAccept(reply -> {
             synchronized (this) {
                 freeConnections++;
             }

@@ -32,6 +32,7 @@ final class Nodes {
     private static final int MOST_REJECTIONS = 3;
     /** A new JVM spends long on its first connection, which says nothing of the node. */
     private static final int COLD_FACTOR = 4;
+    private static final int FEW_ATTEMPTS = 8;
 
     private static final class State {
         int attempts;
@@ -103,6 +104,17 @@ final class Nodes {
     synchronized Optional<URI> beginInsteadOf(URI url, Set<URI> avoided) {
         int best = best(avoided);
         return isSilent(state(url)) && load(best, avoided) < UNWELL ? Optional.of(begin(best)) : Optional.empty();
+    }
+
+    /**
+     * Begins a further attempt on the only URL if that is silent, since a balancer may give a new connection to another node. Many
+     * attempts may be silent only because they fill a slow line.
+     */
+    synchronized Optional<URI> beginAgainIfAlone() {
+        State state = state(urls.getFirst());
+        return urls.size() == 1 && isSilent(state) && !isResting(state) && state.attempts < FEW_ATTEMPTS
+                ? Optional.of(begin(0))
+                : Optional.empty();
     }
 
     List<URI> urls() {

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +28,8 @@ final class Transport {
     private static final Pattern SECONDS = Pattern.compile("[0-9]{1,4}");
 
     private static final int MOST_SCOUTS = 8;
+    private static final int SMALL_BYTES = 1 << 10;
+    private static final int MOST_OWN_COPIES = 4;
     private static final Duration LEAST_SILENCE = Duration.ofMillis(250);
     private static final Duration SILENCE_POLL = Duration.ofMillis(50);
 
@@ -109,10 +112,19 @@ final class Transport {
      * @param avoided the nodes that have rejected it
      */
     CompletableFuture<Reply> attempt(Request request, int failedAttempts, Set<URI> avoided) {
+        return attempt(request, failedAttempts, avoided, 0);
+    }
+
+    /** The same for a batch of writes. A small one may be copied to the same URL, since its answer is small too. */
+    CompletableFuture<Reply> attemptBatch(Request request, int failedAttempts, Set<URI> avoided) {
+        return attempt(request, failedAttempts, avoided, request.body().length <= SMALL_BYTES ? MOST_OWN_COPIES : 0);
+    }
+
+    private CompletableFuture<Reply> attempt(Request request, int failedAttempts, Set<URI> avoided, int ownCopies) {
         String path = URI.create(request.path()).toString();
         Function<URI, CompletableFuture<Reply>> sender = node -> send(node, path, request, failedAttempts);
         CompletableFuture<Reply> reply = request.repeatable()
-                ? new Race(nodes.begin(avoided), avoided, sender).start()
+                ? new Race(nodes.begin(avoided), avoided, ownCopies, sender).start()
                 : scout(avoided).thenCompose(ready -> sender.apply(nodes.beginAtLatest(avoided)));
         probe();
         return reply;
@@ -179,13 +191,16 @@ final class Transport {
     private final class Race {
         private final URI first;
         private final Set<URI> avoided;
+        private final int ownCopies;
         private final Function<URI, CompletableFuture<Reply>> sender;
         private final CompletableFuture<Reply> result = new CompletableFuture<>();
         private @Nullable Future<?> watch;
         private int sent = 1;
         private int ended;
 
-        Race(URI first, Set<URI> avoided, Function<URI, CompletableFuture<Reply>> sender) {
+        /** @param ownCopies how many may go to the same URL, if there is no other */
+        Race(URI first, Set<URI> avoided, int ownCopies, Function<URI, CompletableFuture<Reply>> sender) {
+            this.ownCopies = ownCopies;
             this.first = first;
             this.avoided = avoided;
             this.sender = sender;
@@ -203,13 +218,19 @@ final class Transport {
             URI second;
             synchronized (this) {
                 if (ended > 0) return;
-                second = resends.available() == 0 ? null : nodes.beginInsteadOf(first, avoided).orElse(null);
+                second = resends.available() == 0
+                        ? null
+                        : nodes.beginInsteadOf(first, avoided)
+                                .or(() -> sent <= ownCopies ? nodes.beginAgainIfAlone() : Optional.empty())
+                                .orElse(null);
                 if (second == null) {
                     watch = after(SILENCE_POLL, this::copyIfSilent);
                     return;
                 }
                 sent++;
                 resends.spend(1);
+                if (second.equals(first) && sent <= ownCopies)
+                    watch = after(silence.multipliedBy(2), this::copyIfSilent);
             }
             sender.apply(second).thenAccept(this::end);
         }

@@ -78,6 +78,21 @@ class NetworkScenariosTest extends Scenarios {
         payPastASilentNode(Language.JAVA, 1);
     }
 
+    /** Its first calls use no stream. The call ends before its first attempt would. */
+    @Test
+    void aNewJavaClientCopiesItsFirstCallPastASilentNode() throws Exception {
+        var connections = new AtomicInteger();
+        try (var balancer = new Balancer(firstPort(), (in, out) -> {
+            if (connections.incrementAndGet() <= 2) Thread.sleep(Duration.ofMinutes(1));
+            in.transferTo(out);
+        });
+                Driver client = client(Language.JAVA,
+                        Map.of("urls", List.of(balancer.url()), "attempt_timeout_ms", 32_000))) {
+            assertThat(verdict(client.start(Duration.ofSeconds(30), "pay", key("first"), order(5)).join()))
+                    .isEqualTo("applied");
+        }
+    }
+
     private void payPastASilentNode(Language language, int calls) throws Exception {
         var pauses = new AtomicInteger();
         try (var balancer = new Balancer(firstPort(), (in, out) -> {
