@@ -32,3 +32,18 @@ A shard that no older release forced pays one read when its leader starts. The w
 
 A story in which 0.5.0 ends its mending, moves slots on and is then upgraded under load failed 9 of 1,500 seeds, for a reason that needs no loss. A payer's sub-account retired while it asked its home for rights. The gateway repeated
 that stale request thirty times and answered 503. It now repeats the payment, and 3,334 seeds pass. No seed of that story is known to need the review, so the scripts are its evidence.
+
+## Making every new key wait: built, and dropped
+
+A key that is left with no claim pays again if it comes before the review reaches it. Its result is stored under its claim's time, which is lost, and a record has only a prefix of its key.
+So nothing but a walk over all the forced shard's results tells it from a new key. **Until one has ended, either every new key waits, or that one pays.** No rule can refuse only the keys that are affected.
+
+[The patch](trials/wrong-answers/review-wait.patch) chose the wait. A shard that went straight to version 7 with an older release's live fence made no first claim, until its janitor had seen every review end.
+A check in the gateway would not have done, since a payment that takes one step needs no password.
+
+- `aKeyThatIsLeftWithNoClaimDoesNotPayAgainBeforeTheReview` passed.
+- Nine of the 14 stories in `OldOrderSeedsTest` failed, in 379 seeds, each with 503 for a new key. They demand that a ledger serves while it is reviewed. Some others may only have lacked the rounds of the janitor that end the wait, which was not looked into.
+- It stopped every shard for the walk of one, and for as long as any shard was down or unmended.
+- It did not close the hole. The same key pays again at any time before `finalize`, when no review can run, and an operator may stay there for weeks.
+
+To keep it we would have had to teach those stories to wait. The key is still listed if it pays again.

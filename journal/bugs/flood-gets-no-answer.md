@@ -25,6 +25,9 @@ The cost is that greedy readers on thousands of connections can take that much o
 
 **Tests.** `AdmissionTest.answersEveryConnectionWithinThreeSecondsThoughEachAsksAgainAtOnce` had waits of 10.5 s without the fix. `answersAllOfALargeFloodWithinThreeSeconds` has passed since [what cannot be refused in time is cut off](../admission.md).
 
+**No fix is possible for the rest.** A 429 follows a request's last byte, and answers leave in order, so each needs that request to be read. That takes some time, and callers can send more than a core can read.
+The excess must then wait, or lose its connection. Both are unknown outcomes that are safe to retry. `givesEachRequestOfALargeFloodAnAnswerOrARefusalOfItsOwn` pins that.
+
 **No collapse was found**, in which a node stays busy and serves next to nothing. Lone nodes took [half an hour of full load](../memory-bounds.md) beside 3,000 greedy callers with the same API key, and
 no payment waited over 17 s. In two of the four runs, 35 and 53 of some millions of reads had no final answer within a minute. A fault run on four shared cores was offered more than it could take for seven minutes, and answered about 2,600 requests a second to the end.
 The exception was 256 shards on two cores that the load shared, at 190 payments a second. The fall of throughput that was seen on cold nodes was not traced.

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.testkit.KnownIssue;
 
 /** The rule against a model of a ledger, in steps of a millisecond. */
 class AdmissionTest {
@@ -157,6 +158,37 @@ class AdmissionTest {
         assertThat(admission.hasWaiters()).as("requests that still wait").isFalse();
         assertThat(pipelines).allMatch(pipeline -> pipeline.arrivals.isEmpty());
         assertThat(longestWaitMillis).isLessThan(3000);
+    }
+
+    @Test
+    @KnownIssue(symptom = "requests that got neither an answer nor a refusal")
+    void givesEachRequestOfALargeFloodAnAnswerOrARefusalOfItsOwn() {
+        admission = new Admission(Lane.WRITES, ROOM, ROOM, () -> refused * 25_000L);
+        List<Pipeline> pipelines = Stream.generate(Pipeline::new).limit(100).toList();
+        run(6000, 5, () -> {
+            if (millis < 3000) pipelines.forEach(Pipeline::add);
+        });
+        assertThat(admission.hasWaiters()).isFalse();
+        assertThat(300_000 - finished.size() - refused).as("requests that got neither an answer nor a refusal").isZero();
+    }
+
+    /** Payments make each turn 50 ms long, and a thousand signed events come each second, which take 0.3 ms each to start. */
+    @Test
+    @KnownIssue(symptom = "the events that were refused")
+    void refusesNoSignedEventWhilePaymentsMakeEachTurnLong() {
+        admission = new Admission(Lane.NOTIFICATIONS, 10L * ROOM, 10L * ROOM, () -> {
+            if (!underWay.isEmpty()) admission.lengthen(4);
+            return underWay.size() * 300_000L;
+        });
+        for (; millis < 10_000; millis += 50) {
+            admission.advance(MILLISECONDS.toNanos(50));
+            for (; !underWay.isEmpty(); underWay.remove())
+                admission.finished(COST, 0, true, 4);
+            offer("stripe", 50);
+            admission.startSome();
+            admission.refuseSome();
+        }
+        assertThat(refused).as("the events that were refused").isZero();
     }
 
     /** A connection has one request in line, so this is the longest line that connections can make. */

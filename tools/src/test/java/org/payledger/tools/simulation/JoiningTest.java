@@ -19,6 +19,7 @@ import org.payledger.server.cluster.JoinTokens.Applicant;
 import org.payledger.server.cluster.Member.State;
 import org.payledger.server.cluster.StopCheck;
 import org.payledger.server.host.log.ClusterVersions;
+import org.payledger.testkit.KnownIssue;
 import org.payledger.tools.chaos.history.Operation.OpenAccount;
 
 /** Machines come with tokens and go without a word, and the cluster mends itself. */
@@ -274,6 +275,16 @@ final class JoiningTest {
             script.cluster.simulation.network().heal();
             script.runFor(5);
             assertThat(canStop(script, 0)).isTrue();
+        }
+    }
+
+    @Test
+    @KnownIssue(symptom = "the leader may stop.* false but was true")
+    void theLeaderCannotStopThoughItsFollowersWereCutApartOnlyJustNow() {
+        try (var script = new Script(1)) {
+            assertThat(script.cluster.leadersOf(0)).containsExactly(0);
+            script.cluster.simulation.network().cut(1, 2);
+            assertThat(canStop(script, 0)).as("the leader may stop").isFalse();
         }
     }
 

@@ -2,6 +2,7 @@ package org.payledger.tools.simulation;
 
 import static java.util.concurrent.TimeUnit.HOURS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
@@ -13,6 +14,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.model.Order;
+import org.payledger.testkit.KnownIssue;
 
 /** Node 2 is dead, and node 1's clock is wrong. */
 final class TwoClocksTest extends LedgerTimeScript {
@@ -45,6 +47,14 @@ final class TwoClocksTest extends LedgerTimeScript {
         if (!corrects) cluster.start(2);
         cluster.scheduler.runFor(Duration.ofSeconds(5));
         assertLedgerTimeIsRight(cluster);
+    }
+
+    @Test
+    @KnownIssue(symptom = "a request.*Unavailable")
+    void twoNodesThatHaveBothRestartedServeThoughTheirClocksDiffer() {
+        Cluster cluster = withTwoClocksApartBy(Duration.ofSeconds(-8));
+        restartBothAroundAnOutage(cluster);
+        assertThatCode(() -> call(cluster, gateway -> gateway.tick(0))).as("a request").doesNotThrowAnyException();
     }
 
     @Test
