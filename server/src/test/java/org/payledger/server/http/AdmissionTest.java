@@ -169,7 +169,8 @@ class AdmissionTest {
             if (millis < 3000) pipelines.forEach(Pipeline::add);
         });
         assertThat(admission.hasWaiters()).isFalse();
-        assertThat(300_000 - finished.size() - refused).as("requests that got neither an answer nor a refusal").isZero();
+        assertThat(300_000 - finished.size() - refused).as("requests that got neither an answer nor a refusal")
+                .isZero();
     }
 
     /** Payments make each turn 50 ms long, and a thousand signed events come each second, which take 0.3 ms each to start. */
