@@ -111,7 +111,7 @@ final class Nodes {
      * attempts may be silent only because they fill a slow line.
      */
     synchronized Optional<URI> beginAgainIfAlone() {
-        State state = state(urls.getFirst());
+        State state = state(urls.get(0));
         return urls.size() == 1 && isSilent(state) && !isResting(state) && state.attempts < FEW_ATTEMPTS
                 ? Optional.of(begin(0))
                 : Optional.empty();
