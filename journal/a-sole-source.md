@@ -47,6 +47,20 @@ Our first check of uses took a slot to be whole unless a move had noted that it 
 - **A payment's totals, the bodies of keys and the indexes.** The journal implies them, but only through the code that posts, so they are not checked. A payment's row that is older than its latest record is found.
 - **A damaged file** ends the wait, since the check could never end, and one bad block would stop the last replica for good.
 
+## Fingerprints of the rows: built, and dropped
+
+To catch a row that goes wrong after the pass, [a trial](trials/wrong-answers/row-prints.patch) kept a fingerprint of every account, state, claim and result, from the pass's end on.
+Each frame was rehearsed, and refused if a row that it read differed. These results are from the simulation, one run each.
+
+| Case | Result |
+|---|---|
+| The row goes wrong, and then the request comes | 503. `aSoleSourceDoesNotActOnARowThatGoesWrongAfterItsCheck` passed |
+| It goes wrong 0.1 to 2 ms after the request was sent | The second reversal was applied in all five runs, since the rehearsal had passed and the entry could not be taken back |
+| 400 payments from one account, with no wrong row | 15 frames were refused, since a rehearsal's view is older than the fingerprints. The gateway's retries hid that |
+
+So it narrows the hole and cannot close it. No check on one machine can, since a row may go wrong between its last check and its use. It also needs memory for every row, which is at least 8 GB for a billion keys,
+and runs every request twice, on a node that has just lost its peers. Scans and the shard's own cache of payments were not covered. We judged that the likelier harm was to stop a shard's last copy.
+
 ## Cost
 
 Nothing while a second source answers. A real survivor with 4.3 million payments took 15 s over its pass, in one run on a machine with twice as much work as cores. Every seed of the simulation demands that the pass finds nothing.
