@@ -25,7 +25,7 @@ record Refundable(Known payment, @Nullable Charges charges, Refund refund) {
     private static final List<String> TAKING = List.of("payment.failed", "refund.requested", "refund.succeeded",
             "dispute.opened", "dispute.lost");
     private static final String NO_CHARGE = "";
-    private static final int MOST_COMBINED = 12;
+    static final int MOST_COMBINED = 12;
 
     boolean couldFallShort(Window window) {
         return charges == null
@@ -89,10 +89,10 @@ record Refundable(Known payment, @Nullable Charges charges, Refund refund) {
                 || known.state().beyond(payment.terms()) > Math.max(0, before.beyond(payment.terms()));
     }
 
-    private static boolean withAnyOf(List<Operation> open, Set<Operation> arrived, Predicate<Set<Operation>> test) {
+    static <T> boolean withAnyOf(List<T> open, Set<T> arrived, Predicate<Set<T>> test) {
         if (open.isEmpty()) return test.test(arrived);
-        List<Operation> rest = open.subList(1, open.size());
-        Set<Operation> more = new HashSet<>(arrived);
+        List<T> rest = open.subList(1, open.size());
+        Set<T> more = new HashSet<>(arrived);
         more.add(open.getFirst());
         return withAnyOf(rest, more, test) || withAnyOf(rest, arrived, test);
     }

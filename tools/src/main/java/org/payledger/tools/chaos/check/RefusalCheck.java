@@ -87,6 +87,11 @@ record RefusalCheck(Outcomes outcomes, Payments payments, Books books, EndingChe
                 return false;
             }
             if (terms.splits().size() > 1) {
+                var debits = new RefundDebits(payment, payments.chargesOf(payment), refund, window);
+                if (outcomes.rules.finalized() && debits.areKnown()) {
+                    return debits.anyMatch(change -> change.byName().entrySet().stream()
+                            .anyMatch(leg -> leg.getValue() < 0 && couldLack(leg.getKey(), -leg.getValue(), window)));
+                }
                 // Earlier refunds decide who bears this one, so it may all come at the highest rate, and each part is rounded.
                 long mostFee = Math.min(terms.fee(), terms.splits().size() + terms.splits().stream()
                         .mapToLong(split -> split.fee() * refund.amount() / Math.max(1, split.amount())).max()
