@@ -17,11 +17,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.server.archive.ArchiveStatus;
 import org.payledger.server.archive.Restoration;
 import org.payledger.server.archive.RestorePlanner;
+import org.payledger.server.archive.RestorePoint;
 import org.payledger.server.archive.Span;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.tools.chaos.history.History;
@@ -48,7 +50,9 @@ final class Archives {
     /** For each deleted chunk, a name that is later than all its entries: the next chunk's, if there was one. */
     private final Map<String, String> deleted = new TreeMap<>();
     private boolean isSet;
-    /** How many quorums had been forced when the archive first held a time, or -1. */
+    /** By how many quorums had been forced, the first point that the archive could restore then. */
+    private final Map<Integer, RestorePoint> restorable = new TreeMap<>();
+    /** How many had been forced when it first held a time, or -1. */
     private int forcingsWhenRestorable = -1;
     private boolean isCalm;
     private boolean hasRelented;
@@ -121,8 +125,8 @@ final class Archives {
         boolean isOfFinalHistory = !cluster.lostWrites || moments.stream()
                 .anyMatch(moment -> moment.timeMicros <= timeMicros && moment.forcings == cluster.lineages.forcings());
         try {
-            restoreAsOf(planner, timeMicros, isOfFinalHistory, backups, history, log);
-            cluster.diary.reached.add(Rare.ARCHIVE_RESTORED);
+            if (restoreAsOf(planner, timeMicros, isOfFinalHistory, backups, history, log))
+                cluster.diary.reached.add(Rare.ARCHIVE_RESTORED);
         } catch (RestorePlanner.NotRestorable e) {
             Aftermath.require(cluster.lostWrites, "a time in the archive's spans can be restored: " + e.getMessage());
         } catch (IOException | UncheckedIOException e) {
@@ -147,9 +151,9 @@ final class Archives {
         for (long limit = Long.MAX_VALUE; latestIn(planner, limit).isPresent();) {
             long time = latestIn(planner, limit).orElseThrow();
             try {
-                restoreAsOf(planner, limit == Long.MAX_VALUE ? planner.newest().point().timeMicros() : time,
-                        false, backups, history, log);
-                cluster.diary.reached.add(Rare.RESTORED_IN_PLACE_OF_AN_ORDER);
+                long asOf = limit == Long.MAX_VALUE ? planner.newest().point().timeMicros() : time;
+                if (restoreAsOf(planner, asOf, false, backups, history, log))
+                    cluster.diary.reached.add(Rare.RESTORED_IN_PLACE_OF_AN_ORDER);
                 return;
             } catch (IOException | UncheckedIOException e) {
                 String message = String.valueOf(e.getMessage());
@@ -167,8 +171,28 @@ final class Archives {
 
     /** The times of a survivor go with it if it is given up for a rival. */
     private boolean heldAKeptTime() {
-        return forcingsWhenRestorable == 0
+        return forcingsWhenRestorable == 0 || restorable.values().stream().anyMatch(this::isKept)
                 || (forcingsWhenRestorable > 0 && !cluster.diary.reached.contains(Rare.FORCED_ON_A_RIVAL));
+    }
+
+    private boolean isKept(RestorePoint point) {
+        List<RestorePoint.Route> routes = Objects.requireNonNull(point.replays()).shards();
+        return IntStream.range(0, routes.size())
+                .noneMatch(shard -> cluster.lineages.wasGivenUp(shard, routes.get(shard).stretch().lineageId()));
+    }
+
+    private void noteWhatIsRestorable() {
+        int forcings = cluster.lineages.forcings();
+        RestorePlanner planner = forcingsWhenRestorable == 0 || restorable.containsKey(forcings)
+                ? null
+                : plannerIfRestorable();
+        if (planner == null) return;
+        if (forcingsWhenRestorable < 0) forcingsWhenRestorable = forcings;
+        try {
+            restorable.put(forcings, planner.newest().point());
+        } catch (IOException _) {
+            // It is damaged, or its shards are from two sides of a forced quorum. The next tick looks again.
+        }
     }
 
     private static OptionalLong latestIn(RestorePlanner planner, long limitMicros) {
@@ -176,7 +200,8 @@ final class Archives {
                 .mapToLong(span -> Math.min(limitMicros, span.untilMicros())).max();
     }
 
-    private void restoreAsOf(RestorePlanner planner, long timeMicros, boolean isOfFinalHistory, Backups backups,
+    /** Returns false if the restored ledger was stranded, and damage has taken the time that it names. */
+    private boolean restoreAsOf(RestorePlanner planner, long timeMicros, boolean isOfFinalHistory, Backups backups,
             History history, Consumer<String> log) throws IOException {
         long beganNanos = moments.stream().filter(moment -> moment.timeMicros <= timeMicros).mapToLong(Moment::nanos)
                 .max().orElse(-1);
@@ -184,11 +209,11 @@ final class Archives {
         OptionalLong earlier = backups.check(
                 new Backups.Source(restoration, bucket.store, beganNanos, isOfFinalHistory),
                 history, log);
-        if (earlier.isEmpty()) return;
+        if (earlier.isEmpty()) return true;
         OptionalLong held = latestIn(planner, earlier.getAsLong());
-        Aftermath.require(held.isPresent() || !damaged.isEmpty(),
+        Aftermath.require(held.isPresent() || bucket.wasDamaged("/shard-"),
                 "the archive holds the time that a stranded restore names");
-        if (held.isPresent()) restoreAsOf(planner, held.getAsLong(), false, backups, history, log);
+        return held.isPresent() && restoreAsOf(planner, held.getAsLong(), false, backups, history, log);
     }
 
     private @Nullable RestorePlanner plannerIfRestorable() {
@@ -220,8 +245,7 @@ final class Archives {
     private void tick() {
         if (hasRelented) return;
         noteMoment();
-        if (forcingsWhenRestorable < 0 && plannerIfRestorable() != null)
-            forcingsWhenRestorable = cluster.lineages.forcings();
+        noteWhatIsRestorable();
         if (eras != null) eras.tick();
         if (hasFaults && !isCalm && random.nextInt(6) == 0) strike();
         if (damages && random.nextInt(8) == 0) damage();

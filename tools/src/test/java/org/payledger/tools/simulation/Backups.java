@@ -131,6 +131,7 @@ final class Backups {
                 OptionalLong earlier = Stranding.timeToRestore(restored);
                 Aftermath.require(earlier.orElse(Long.MAX_VALUE) < point.timeMicros(),
                         "an unmended restore names an earlier time");
+                new Stranding(restored, new Traffic(restored)).checkJournals();
                 return earlier;
             }
             restored.demand("a restored cluster that is well", restored::isWell);
@@ -146,9 +147,10 @@ final class Backups {
                         success -> success.answered() < source.beganNanos
                                 && !cluster.lineages.mayHaveLost(Resending.shardOf(success.reply()), success.window()));
             }
-            boolean clocksWentBack = cluster.isGivenUp
-                    && point.timeMicros() > ArchiveScript.micros(Machine.START.plusNanos(cluster.scheduler.nowNanos()));
-            new Aftermath(restored, traffic.callers, cluster.mayDoubtHolds() || clocksWentBack).check(feed);
+            boolean clocksWentBack = point.timeMicros() > ArchiveScript
+                    .micros(Machine.START.plusNanos(cluster.scheduler.nowNanos()));
+            new Aftermath(restored, traffic.callers, cluster.stops.mayHaveHiddenAHoldsAge() || clocksWentBack)
+                    .check(feed);
             return OptionalLong.empty();
         }
     }

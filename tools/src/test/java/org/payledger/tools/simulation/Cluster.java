@@ -61,6 +61,7 @@ final class Cluster {
     final Plan plan;
     final Diary diary;
     final Invariants invariants;
+    final ShardStops stops = new ShardStops(this);
     final Windows windows;
     final Bucket bucket;
     final Lineages lineages = new Lineages(this);
@@ -244,12 +245,6 @@ final class Cluster {
     List<Integer> gone() {
         return IntStream.range(0, Math.max(map().members().size(), installed.lastKey() + 1))
                 .filter(id -> machine(id).process() == null).boxed().toList();
-    }
-
-    /** A jump ahead looks like a stop, and clocks that go back during one have not measured it. */
-    boolean mayDoubtHolds() {
-        return ids().stream().flatMap(id -> machine(id).shifts().stream())
-                .anyMatch(shift -> shift.by().toDays() != 0 || shift.by().isNegative());
     }
 
     void isolate(int id) {

@@ -141,6 +141,8 @@ final class Invariants {
     private void changed(NodeProcess node, ShardHost host, ReplicaStatus before, ReplicaStatus status) {
         Supplier<String> what = () -> "node " + node.id + " shard " + host.number() + " " + status;
         if (cluster.plan.losesWrites()) cluster.lineages.changed(node, host, before, status);
+        if (status.phase() == Phase.LEADING)
+            cluster.stops.leads(node.id, host.number(), before.phase() != Phase.LEADING);
         if (!status.away().isEmpty()) diary.reached.add(Rare.VOTER_AWAY);
         if (!status.away().isEmpty() && before.phase() == Phase.REJOINING && status.phase() != Phase.REJOINING
                 && status.leader() != ReplicaStatus.NO_LEADER && status.isActive(node.id))

@@ -64,6 +64,8 @@ final class Lineages {
         SlotMap slots;
         int forcedQuorums;
         int survivor = -1;
+        /** Whether it was given up, and has been the latest again since. */
+        boolean isRevived;
 
         boolean descendsFrom(Branch other) {
             return equals(other) || (parent != null && parent.descendsFrom(other));
@@ -107,6 +109,8 @@ final class Lineages {
         Branch branch = led.computeIfAbsent(holder,
                 _ -> branchOf(holder, status.forcedQuorums() == 0 ? Lineage.FIRST : logOf(holder).lineage()));
         branch.reached.putIfAbsent(status.appliedIndex(), now());
+        Branch present = latest.getOrDefault(holder.shard(), branch);
+        if (present.isRevived && !present.equals(branch)) present.reached.putIfAbsent(Long.MAX_VALUE, now());
         host.locally((shard, _) -> {
             List<Fate> kinds = new ArrayList<>();
             if (branch.slots != null && !branch.slots.equals(shard.slots())) {
@@ -373,8 +377,9 @@ final class Lineages {
         makeLatest(copy.shard(), order.from);
     }
 
-    /** The lineage that is given up lacks all that is answered from now on. */
+    /** The lineage that is given up lacks all that is answered from now on, until it is the latest again. */
     private void makeLatest(int shard, Branch branch) {
+        branch.isRevived = branch.reached.remove(Long.MAX_VALUE) != null;
         Branch givenUp = latest.put(shard, branch);
         if (givenUp != null) givenUp.reached.putIfAbsent(Long.MAX_VALUE, now());
     }

@@ -110,7 +110,7 @@ final class Run {
                 ? traffic.readEverything().feed()
                 : new Resending(cluster, traffic, earlier).check(
                         success -> !cluster.lineages.mayHaveLost(Resending.shardOf(success.reply()), success.window()));
-        new Aftermath(cluster, traffic.callers, cluster.mayDoubtHolds()).check(feed);
+        new Aftermath(cluster, traffic.callers, cluster.stops.mayHaveHiddenAHoldsAge()).check(feed);
         audits.startAfresh();
         // Without the payouts that have just emptied the accounts.
         return new History(earlier, List.of(), traffic.readEverything().feed(), traffic.history(feed).rules());

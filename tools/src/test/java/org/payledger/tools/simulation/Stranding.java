@@ -81,6 +81,11 @@ record Stranding(Cluster cluster, Traffic traffic) {
         checkAnswers();
     }
 
+    /** For a restored ledger, which has had no requests. */
+    void checkJournals() {
+        if (!cluster.plan.shortKeys()) checkNoKeyPaidTwice(journals());
+    }
+
     /** It needs no node to run. */
     void checkAnswers() {
         if (cluster.plan.shortKeys()) return;
