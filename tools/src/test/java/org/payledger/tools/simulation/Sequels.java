@@ -86,7 +86,8 @@ record Sequels(BareShards ledger, Callers callers, RandomGenerator random) {
         for (Exchange exchange : callers.recorder.exchanges()) {
             if (exchange.operation() instanceof Keyed keyed) used.add(keyed.key());
             if (exchange.operation() instanceof Pay pay && payments.size() < 12) payments.put(pay.key(), pay);
-            if (exchange.operation() instanceof Notify notify && exchange.reply().status() == 202)
+            if (exchange.operation() instanceof Notify notify && notify.paymentKey() != null
+                    && exchange.reply().status() == 202)
                 awaited.add(notify.paymentKey());
         }
         awaited.removeAll(used);
