@@ -733,3 +733,18 @@ Later, bd08ab78 undid a fix of the Java client. Its case in `NetworkScenariosTes
 
 Since a customer's 402 [waits for the end of a resending](../docs/operating/backup.md#sending-requests-again), seed 22 of losses stalled: the simulated shop, unlike the other callers, never told the operator. It now does after a key's third such answer.
 Another independent reader, a model, found the test wrong and its replacement as strict. As with the other callers, a wait that wrongly begins again after a recovery is just ended again.
+
+## What was made strict again
+
+The developer who explained the last [failing seeds](seeds-of-0.7.0.md), a model, narrowed these.
+
+| Excuse | Now | What can still slip through |
+|---|---|---|
+| A debit may wait for a hold if any clock ever went back | It also needs a stop of a shard, after which some clock read less than one did before. A restored ledger may wait if its time is ahead of its clocks | The stop and the step need not concern the debit's shard. A jump of days still excuses a wait |
+| A sound archive may hold no time if a rival was forced | It must hold one if it ever held a time whose lineages were all kept | It is asked only once between two forced quorums |
+| A lineage that was given up lacks all that is answered afterwards | Only until it is the latest again, and once more if another leads after that | Nothing that we know of |
+| A cart's refund may be refused if an account lacks the largest possible share | The model works out what the refund would take from each account, in every state that the payment's open facts allow (`RefundDebitsTest`) | The old bound remains with over 12 open facts, and in a run that begins before the upgrade is finalized |
+| A stranded restore whose earlier time is gone passes with its money unchecked, after any damage | Its journals may hold no key twice. The damage must be to a shard's object, and the seed does not count as a restore | Its balances cannot be read, since it answers 503 |
+| A seed that ends in a restore accepts any stall once the cluster is given up | That had already gone. Only the loss of every machine, or a listed stranding, ends a run early | |
+
+One story was itself wrong. Bare shards paid the key of each notice that had got 202, and a notice that names a hold has none. That crashed 20 of 722 seeds from 92000000000 on. It now passes those over.

@@ -38,13 +38,22 @@ No seed paid a key twice.
 | 5 | The model | It did not know that the fees can lack the funds for a cart's refund |
 | 20 | The judge or the operator | [Each is listed](loosened-tests.md#what-10000-further-seeds-changed), but for 90005000218, which passes with the mended judge |
 
-These are open.
+## Those that were left open
 
-| Seed | What is known |
-|---|---|
-| 90003000832 | [Two quick restarts need a check of the clocks](bugs/quick-restarts-need-a-check-of-the-clocks.md) |
-| 90009000002 | An empty replica took the lineage of a survivor that had been forced more often and given up. The shard then moved off its node, which never deletes it, since it looks later than the leader. A new shard was never founded, perhaps for that reason. To release any replica that has applied nothing is unsafe, since one with a log looks the same after a restart |
-| 90001001583 | A shard's every copy was declined for lacking a forced quorum, even the one on which two other shards had been forced. We do not know which forced quorum they remember |
-| 90007001548 | Every copy of shard 0, its earlier survivor too, was declined for lacking a handover that shard 1 remembers. We do not know why |
-| 90013000487 | On 7f0180fd, the last reads of the ledger never ended. Not explained |
-| 90009000010 | The model rejects `refund_exceeds_payment` for a payment with two charges and two disputes. We do not know which is right |
+Each was replayed on its own commit, and then with only its fix laid over that.
+
+| Seed | Cause | Replayed |
+|---|---|---|
+| 90013000487 | [A restore mixed two histories](bugs/restore-mixes-two-histories.md), through an exception that an earlier fix had made | It failed, and passes |
+| 90001001583 | [The right copy was declined for what a rival remembered](bugs/right-copy-declined-for-a-rivals-memory.md) | It failed, and passes |
+| 90007001548 | Probably the same | No. Its draft was not kept |
+| 90009000002 | [An empty replica outlasted its move](bugs/empty-replica-outlasts-its-move.md) | No, for the same reason. A scripted story shows it |
+| 90009000010 | [The model was wrong](bugs/model-doubts-refusal-of-two-charges.md) | |
+| 90003000832 | [Two quick restarts need a check of the clocks](bugs/quick-restarts-need-a-check-of-the-clocks.md) | |
+
+## Further seeds on 19aede19
+
+| Seed | Cause | Replayed |
+|---|---|---|
+| 91001002049 | [A waiting order missed a survivor that had come back](bugs/waiting-order-misses-a-returned-survivor.md). The seed only stalled, but the same mistake can lose a payment | It failed, and passes |
+| 91004000139 | [A restore mixed two histories](bugs/restore-mixes-two-histories.md), around a new shard that had no time yet | It failed, and passes |

@@ -10,6 +10,6 @@ In the scripted story both orders are obeyed, and **an acknowledged payment is l
 
 **Fix.** For as long as it is open, an order goes on asking every node that has not agreed. One that returns can object, and is waited for while it opens its files.
 
-**Test.** `WaitingOrderTest`, which lost the payment before the fix. The seed plays differently with the new messages.
+**Test.** `WaitingOrderTest`, which lost the payment before the fix. The seed passes with the fix laid over its commit.
 
 **Cost.** Ten small requests a second to each absent node while an order waits. A node that returns just then can decline an order on which another shard has counted, as other returning nodes already could.

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.tools.chaos.check.Payments.Known;
 import org.payledger.tools.chaos.history.Fact;
@@ -21,15 +22,15 @@ record RefundDebits(Known payment, @Nullable Charges charges, Refund refund, Win
     /** Whether the refund's net amounts pass a test in any state that it may have met. */
     boolean anyMatch(Predicate<Amounts> test) {
         if (charges == null) {
-            var request = new Fact("refund.requested", refund.refund() == null ? refund.key() : refund.refund(), null,
-                    refund.amount(), refund.merchant());
-            return inAnyState(payment.facts(), facts -> {
-                var state = new PaymentState();
-                facts.forEach(state::join);
-                Amounts before = state.money(payment.terms());
-                state.join(request);
-                return test.test(changeFrom(before, state));
-            });
+            // A notice of its id may have stood in for another request, and then this one is a further refund.
+            return Stream.concat(Stream.of(refund.key()), Stream.ofNullable(refund.refund()))
+                    .anyMatch(id -> inAnyState(payment.facts(), facts -> {
+                        var state = new PaymentState();
+                        facts.forEach(state::join);
+                        Amounts before = state.money(payment.terms());
+                        state.join(new Fact("refund.requested", id, null, refund.amount(), refund.merchant()));
+                        return test.test(changeFrom(before, state));
+                    }));
         }
         return inAnyState(charges.sent(), events -> {
             Charges known = charges.only(events);
