@@ -56,4 +56,4 @@ Each was replayed on its own commit, and then with only its fix laid over that.
 | Seed | Cause | Replayed |
 |---|---|---|
 | 91001002049 | [A waiting order missed a survivor that had come back](bugs/waiting-order-misses-a-returned-survivor.md). The seed only stalled, but the same mistake can lose a payment | It failed, and passes |
-| 91004000139 | [A restore mixed two histories](bugs/restore-mixes-two-histories.md), around a new shard that had no time yet | It failed, and passes |
+| 91004000139, 91004001208 | [A restore mixed two histories](bugs/restore-mixes-two-histories.md), around a new shard that had no time yet | They failed, and pass |

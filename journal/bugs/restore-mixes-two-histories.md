@@ -21,5 +21,10 @@ It was restored as it was after that, and they as they were before, with a hando
 It now counts those that a checkpoint has. A shard whose quorum returned instead is told of its order by the mending, so only the times before that are refused.
 The latest time that can be restored is then one before the new shard had slots.
 
+Seed 91004001208 then showed that this was not enough. Its new shard had no slots in any copy that was forced, so it remembered no other's order.
+A time is now also refused if a lower shard has heard of a shard's order only in a lineage that took the place of the restored one.
+We did not refuse every time at which it had yet to hear, since a large survivor checks its rows for minutes first, and the others serve meanwhile.
+If that later lineage never reached the archive, the mixture goes unnoticed. The restored shard then answers 503, and lists the time to restore instead.
+
 **Tests.** `MixedHistoriesTest`, and for the last two `RestorePlannerTest`. A story of whole nodes did not show it, since its checkpoint came after the shard had taken the other's time.
-The five seeds pass with the fixes laid over their commits.
+The six seeds pass with the fixes laid over their commits.

@@ -306,16 +306,32 @@ public final class RestorePlanner {
                         .filter(first -> timeMicros < first).isPresent())
                     continue;
                 boolean mayBeInherited = forcing.shard() >= origin.genesis().shards() && restores() > 0;
-                if (claimant.isPresent() || !mayBeInherited || !isInCheckpoint) {
-                    long bothNeeded = Coverage.neededFrom(coverage, origin.genesis().shards(),
-                            Math.max(shard, forcing.shard()));
-                    throw new NotRestorable(
-                            Times.format(timeMicros) + " cannot be restored, since it lies between a forced"
-                                    + " quorum of shard " + forcing.shard() + " and its next checkpoint",
-                            Math.max(bothNeeded, Math.max(way.beginMicros, way.route.checkpoint().timeMicros())) - 1);
-                }
+                if (claimant.isPresent() || !mayBeInherited || !isInCheckpoint)
+                    throw mixed(way, Math.max(shard, forcing.shard()), forcing.shard(), timeMicros);
+            }
+            // A new shard remembers no other's order, but the others remember its own.
+            var order = new Forcing(shard, way.route.stretch().lineageId(), true);
+            for (int other = 0; other < shard; other++) {
+                if (isHeardOnlyAfterAForcing(order, other, ways.get(other))) throw mixed(way, shard, other, timeMicros);
             }
         }
+    }
+
+    /** Whether a way lacks some news that a lineage has which took its place. It may then lie in what that one lost. */
+    private boolean isHeardOnlyAfterAForcing(Forcing news, int shard, Way way) {
+        Stretch own = way.route.stretch();
+        return !way.end.forcings().contains(news) && extents.get(shard).stream()
+                .filter(extent -> extent.stretch().rank() > own.rank()).map(Extent::last)
+                .anyMatch(last -> last != null && last.end().forcings().contains(news));
+    }
+
+    /** @param lastShard the later of the two that do not fit. No time before a restore needs it is spoiled */
+    private NotRestorable mixed(Way way, int lastShard, int forcedShard, long timeMicros) {
+        long neededMicros = Coverage.neededFrom(coverage, origin.genesis().shards(), lastShard);
+        return new NotRestorable(
+                Times.format(timeMicros) + " cannot be restored, since it lies between a forced quorum of shard "
+                        + forcedShard + " and its next checkpoint",
+                Math.max(neededMicros, Math.max(way.beginMicros, way.route.checkpoint().timeMicros())) - 1);
     }
 
     private Optional<String> laterOf(int shard, long position) {

@@ -97,10 +97,13 @@ final class RestorePlannerTest {
         assertThat(planner.newest().point().timeMicros()).isEqualTo(SECONDS.toMicros(500) - 1);
     }
 
-    /** A new shard has no time of its own until it has heard from another. */
-    @Test
-    void anAddedShardThatWasForcedBeforeItHadATimeSpoilsOnlyTheTimesThatNeedIt() throws IOException {
-        List<Forcing> known = List.of(new Forcing(1, 42, true));
+    /** A new shard has no time until it has heard from another, and remembers no other's order until slots move to it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anAddedShardThatWasForcedBeforeItHadATimeSpoilsOnlyTheTimesThatNeedIt(boolean remembersOthers)
+            throws IOException {
+        List<Forcing> known = List.of(new Forcing(remembersOthers ? 1 : 2, FORCED.lineageId(), true));
+        if (!remembersOthers) log(1, FORCED, 1000, List.of(SECONDS.toMicros(995)), known);
         archive.shard(1).append(FIRST, 1, List.of(new LogEntry(1, 1, 0, new byte[0])),
                 new Standing(SECONDS.toMicros(990), 0, 0,
                         List.of(new Standing.Growth(2, 0), new Standing.Growth(3, SECONDS.toMicros(900))), 3, List.of(),
