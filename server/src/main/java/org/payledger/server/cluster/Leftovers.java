@@ -1,14 +1,17 @@
 package org.payledger.server.cluster;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.payledger.server.cluster.Chore.DONE;
 
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.ReplicaStatus;
@@ -21,6 +24,9 @@ import org.payledger.server.host.ShardHost;
  * thread may ask for its problems.
  */
 final class Leftovers {
+    /** The shard may have moved for want of room, so an archive that stays down must not keep the files here for ever. */
+    private static final long LONGEST_OFFER_NANOS = TimeUnit.HOURS.toNanos(1);
+
     private final ClusterContext node;
     private final Hosts hosts;
     private final IntFunction<CompletableFuture<Void>> delete;
@@ -28,6 +34,8 @@ final class Leftovers {
     private final NavigableSet<Integer> held = new TreeSet<>();
     /** The shards for which no leader released this node when it last asked. */
     private final BitSet unreleased = new BitSet();
+    /** When each shard's leader first released this node. */
+    private final Map<Integer, Long> releasedNanos = new HashMap<>();
     private final Map<Integer, String> failures = new ConcurrentSkipListMap<>();
 
     /** @param delete completes on the cluster's loop */
@@ -58,6 +66,7 @@ final class Leftovers {
     }
 
     CompletableFuture<?> sweep() {
+        releasedNanos.keySet().retainAll(by(node.map()));
         return CompletableFuture.allOf(by(node.map()).stream().map(this::sweep).toArray(CompletableFuture<?>[]::new));
     }
 
@@ -69,11 +78,23 @@ final class Leftovers {
             boolean released = holders.isEmpty() || report.flatMap(leader -> leader.replicaOf(shard))
                     .filter(leader -> releases(leader, node.self(), statusOf(shard))).isPresent();
             unreleased.set(shard, !released);
-            return released
-                    ? node.register().latest()
-                            .thenCompose(latest -> latest.holdersOf(shard).equals(holders) ? delete(shard) : DONE)
-                    : DONE;
+            if (!released) return DONE;
+            return report.map(leader -> isLogWanted(shard, leader.node())).orElse(completedFuture(false))
+                    .thenCompose(wanted -> wanted
+                            ? DONE
+                            : node.register().latest().thenCompose(
+                                    latest -> latest.holdersOf(shard).equals(holders) ? delete(shard) : DONE));
         }, node.loop());
+    }
+
+    /** The new replicas began with a checkpoint, so this one may alone have log that the archive lacks. */
+    private CompletableFuture<Boolean> isLogWanted(int shard, int leader) {
+        ShardHost host = hosts.get(shard);
+        long now = node.loop().nanoTime();
+        return host == null || node.map().member(node.self()).state() == Member.State.JOINING
+                || now - releasedNanos.computeIfAbsent(shard, _ -> now) > LONGEST_OFFER_NANOS
+                        ? completedFuture(false)
+                        : hosts.logOffers().isWanted(host, leader);
     }
 
     /** Whether a leader has committed members without a node, and has all that the node's replica has applied. */

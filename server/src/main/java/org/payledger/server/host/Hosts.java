@@ -63,6 +63,7 @@ public final class Hosts implements Sightings {
     private final Map<Integer, ShardHost> open = new ConcurrentSkipListMap<>();
     private volatile IntConsumer sightingAsker = _ -> {};
     private volatile IntToLongFunction logWanted = _ -> Long.MAX_VALUE;
+    private volatile LogOffers logOffers = (_, _) -> CompletableFuture.completedFuture(false);
 
     /** Takes over the consensus, and closes it in the end. */
     public Hosts(NodeDirectory directory, Consensus consensus, Storage storage, EntryClock clock,
@@ -138,6 +139,19 @@ public final class Hosts implements Sightings {
     /** Says for each shard {@linkplain StateMachine#logWantedAfter how much log is wanted}. Any loop may ask it. */
     public void keepLogsAfter(IntToLongFunction index) {
         logWanted = index;
+    }
+
+    /** Asks a shard's leader whether it still needs the log of a replica that has left the shard. */
+    public interface LogOffers {
+        CompletableFuture<Boolean> isWanted(ShardHost former, int leader);
+    }
+
+    public void offerLogsWith(LogOffers offers) {
+        logOffers = offers;
+    }
+
+    public LogOffers logOffers() {
+        return logOffers;
     }
 
     /** See {@link Consensus#found(int, List, boolean)}. */

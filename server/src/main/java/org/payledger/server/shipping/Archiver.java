@@ -122,6 +122,8 @@ public final class Archiver implements AutoCloseable {
                 shard -> maps.current().archive() == null
                         ? Long.MAX_VALUE
                         : Math.min(shipped.getOrDefault(shard, 0L), repairs.logWantedAfter(shard)));
+        hosts.offerLogsWith(peers::offer);
+        peers.takeOffersIf(this::wants);
         network.serve(Service.ARCHIVE, (_, request, responder) -> {
             Notice notice = Notice.CODEC.decode(request);
             loop.enter(() -> responder.reply(Notice.Answer.CODEC.encode(hear(notice))));
@@ -319,6 +321,15 @@ public final class Archiver implements AutoCloseable {
             return Notice.Answer.UNABLE;
         shipped.put(notice.shard(), notice.shipped());
         return notice.wanted() == null ? Notice.Answer.UNABLE : archivist.answer(host, current, notice.wanted());
+    }
+
+    /** A node that has no shipper has only just begun to lead, or has stopped, and the offer is made again. */
+    private boolean wants(Peers.Offer offer) {
+        ShardHost host = hosts.get(offer.shard());
+        Shipper shipper = shippers.get(offer.shard());
+        return maps.current().archive() != null && host != null
+                && host.replica().appliedLog().history().equals(offer.history())
+                && (shipper == null || shipper.mayAwait(offer.lastIndex(), PROMISED_NANOS));
     }
 
     private List<String> historyProblems(String location) {

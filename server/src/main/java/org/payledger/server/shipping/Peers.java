@@ -4,12 +4,17 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Codec;
 import org.payledger.codec.Fixed;
@@ -51,6 +56,12 @@ final class Peers {
     @Tag(197)
     record Waive() implements Question {}
 
+    /** From a replica that has left a shard, to its leader. Answered by {@link Wanted}. */
+    @Tag(198)
+    record Offer(int shard, int node, History history, long lastIndex) implements Question {}
+
+    record Wanted(boolean isSo) {}
+
     /** @param identity null if the node finds no archive there */
     record Seen(@Nullable Long identity) {}
 
@@ -60,6 +71,8 @@ final class Peers {
     private static final Codec<Question> QUESTIONS = Codec.of(Question.class);
     private static final long LOOK_MILLIS = 2_000;
     private static final long READ_MILLIS = 10_000;
+    /** An offer is made again many times a second. */
+    private static final long OFFER_NANOS = TimeUnit.SECONDS.toNanos(10);
     /** With one entry of the largest size, it still fits a reply. */
     private static final int MOST_BYTES = 8 << 20;
 
@@ -68,6 +81,9 @@ final class Peers {
     private final Hosts hosts;
     private final Network network;
     private final Volumes volumes;
+    /** For each shard, when each former replica last offered log that was wanted. */
+    private final Map<Integer, Map<Integer, Long>> offers = new HashMap<>();
+    private Predicate<Offer> wants = _ -> false;
     private Runnable waived = () -> {};
 
     Peers(Loop loop, Maps maps, Hosts hosts, Network network, Volumes volumes) {
@@ -95,13 +111,16 @@ final class Peers {
                                 Collectors.mapping(Map.Entry::getKey, Collectors.toList()))));
     }
 
-    /** Reads entries from another replica's log. The result is empty if each has said that it has dropped them. */
+    /** Reads entries from another replica's log, or a former one's. The result is empty if each has said that it has dropped them. */
     CompletableFuture<Optional<List<LogEntry>>> read(ShardHost host, long after, long afterHash, LogMark upTo,
             int bytes) {
         var question = new Read(host.number(), after, afterHash, upTo, Math.min(bytes, MOST_BYTES));
         List<Integer> unsure = new ArrayList<>();
         CompletableFuture<Optional<List<LogEntry>>> found = completedFuture(Optional.empty());
-        for (int node : host.replica().status().members()) {
+        Map<Integer, Long> offered = offersOf(host.number());
+        offered.values().removeIf(nanos -> loop.nanoTime() - nanos > OFFER_NANOS);
+        for (int node : Stream.concat(host.replica().status().members().stream(), offered.keySet().stream()).distinct()
+                .toList()) {
             if (node == network.self()) continue;
             found = found.thenCompose(earlier -> earlier.isPresent()
                     ? completedFuture(earlier)
@@ -115,6 +134,24 @@ final class Peers {
             if (entries.isPresent() || unsure.isEmpty()) return entries;
             throw new Unavailable("only the nodes " + unsure + " may still have the log that it lacks", false);
         });
+    }
+
+    /** Completes with whether a shard's leader wants the log of this node's former replica, or may. */
+    CompletableFuture<Boolean> offer(ShardHost former, int leader) {
+        long last = former.replica().status().appliedIndex();
+        if (maps.current().archive() == null || maps.clusterVersion() < Gateway.VERSION_7 || last == 0)
+            return completedFuture(false);
+        return ask(leader, Lane.CONTROL,
+                new Offer(former.number(), network.self(), former.replica().appliedLog().history(), last), LOOK_MILLIS)
+                .handle((reply, failure) -> failure != null || Codec.of(Wanted.class).decode(reply).isSo);
+    }
+
+    void takeOffersIf(Predicate<Offer> wanted) {
+        wants = wanted;
+    }
+
+    private Map<Integer, Long> offersOf(int shard) {
+        return offers.computeIfAbsent(shard, _ -> new TreeMap<>());
     }
 
     void suspendFollowers(ShardHost leader, History history) {
@@ -147,6 +184,13 @@ final class Peers {
             case Waive _ -> {
                 waived.run();
                 yield completedFuture(new byte[0]);
+            }
+            case Offer offer -> {
+                boolean isWanted = wants.test(offer);
+                if (isWanted) offersOf(offer.shard).put(offer.node, loop.nanoTime());
+                else
+                    offersOf(offer.shard).remove(offer.node);
+                yield completedFuture(Codec.of(Wanted.class).encode(new Wanted(isWanted)));
             }
             case Read read -> {
                 ShardHost host = hosts.get(read.shard);

@@ -117,6 +117,12 @@ final class Shipper {
         return loop.nanoTime() - freshNanos;
     }
 
+    /** Whether the archive may be waiting for entries up to an index, and for longer than an upload takes. */
+    boolean mayAwait(long index, long usualLagNanos) {
+        Tail known = tail;
+        return known == null || (known.last < index && (failure != null || lagNanos() > usualLagNanos));
+    }
+
     /** Why it lags, if it does. */
     String reason() {
         if (failure != null) return failure;

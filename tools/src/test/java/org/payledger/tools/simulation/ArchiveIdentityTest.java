@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -13,6 +14,7 @@ import org.payledger.server.archive.ArchiveSettings;
 import org.payledger.server.archive.ClusterArchive;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.shipping.ArchiveChanges;
+import org.payledger.testkit.KnownIssue;
 
 /** The nodes use one archive, and keep their log until that one has it. */
 final class ArchiveIdentityTest {
@@ -58,6 +60,25 @@ final class ArchiveIdentityTest {
         long during = rebuildTheLeaderDuringAnOutage();
         archive.bucket.failing.clear();
         assertCaughtUpWith(during);
+    }
+
+    @Test
+    void aShardThatMovedDuringAnOutageShipsTheLogThatItLeftBehind() throws IOException {
+        long during = moveTheShardDuringAnOutage();
+        archive.bucket.failing.clear();
+        assertCaughtUpWith(during);
+        archive.cluster.demand("the end of the old replicas",
+                () -> Stream.of(0, 1, 2).allMatch(id -> archive.cluster.status(id, 0).isEmpty()));
+    }
+
+    @Test
+    @KnownIssue(symptom = "cannot be restored: .*, and from")
+    void itDoesSoThoughItsFormerNodesHaveBeenSwitchedOff() throws IOException {
+        long during = moveTheShardDuringAnOutage();
+        script.kill(0, 1, 2);
+        archive.bucket.failing.clear();
+        archive.depositAndShip();
+        assertThat(archive.balanceAt(during)).isEqualTo(2);
     }
 
     @Test
@@ -152,6 +173,18 @@ final class ArchiveIdentityTest {
         archive.cluster.erase(leader);
         script.start(leader);
         archive.cluster.demand("the usual leader", () -> archive.cluster.leadersOf(0).contains(leader));
+        return during;
+    }
+
+    private long moveTheShardDuringAnOutage() {
+        IntStream.range(0, 6).forEach(id -> archive.bucket.failing.put(id, 1.0));
+        long during = archive.deposit();
+        archive.takeCheckpoints();
+        for (int id = 0; id < 3; id++)
+            script.add(0, 3 + id, id);
+        archive.cluster.demand("the move", () -> archive.cluster.map().isSettled()
+                && archive.cluster.map().holdersOf(0).stream().allMatch(id -> id >= 3));
+        script.runFor(20);
         return during;
     }
 
