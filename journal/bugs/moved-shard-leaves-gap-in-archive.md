@@ -11,6 +11,9 @@
 
 **Not chosen.** Holding the move back until the archive has caught up would cover drained nodes too. But an outage of the archive would then stop a growth that full disks need, and the replacement of a failing machine.
 
+**Wrong guess.** We first judged "behind" by the leader's own lag. That passed in the simulation and failed the tester's script, in which the lead changed as the archive returned, and a new leader's lag begins at nothing.
+It now goes by the ledger time of the archive's end. The script also showed a leader giving up on entries that its predecessor had shipped meanwhile, so a leader now surveys again before it leaves a gap.
+
 **Test.** `ArchiveIdentityTest.aShardThatMovedDuringAnOutageShipsTheLogThatItLeftBehind`, which failed first.
 
 **Cost.** During an outage of the archive, a move frees its old nodes' disks up to an hour later. Offers begin at `finalize`.

@@ -77,6 +77,7 @@ final class Shipper {
     private long dueNanos;
     private long freshNanos;
     private @Nullable Long lackingSince;
+    private long lackedAfter = -1;
     private @Nullable String failure;
     private @Nullable Coverage coverage;
 
@@ -117,10 +118,11 @@ final class Shipper {
         return loop.nanoTime() - freshNanos;
     }
 
-    /** Whether the archive may be waiting for entries up to an index, and for longer than an upload takes. */
+    /** Whether the archive may be waiting for entries up to an index, and is further behind than uploads explain. Its own lag would not tell a new leader. */
     boolean mayAwait(long index, long usualLagNanos) {
         Tail known = tail;
-        return known == null || (known.last < index && (failure != null || lagNanos() > usualLagNanos));
+        return known == null || (known.last < index
+                && marks.getLast().standing().timeMicros() - known.standing.timeMicros() > usualLagNanos / 1000);
     }
 
     /** Why it lags, if it does. */
@@ -230,6 +232,12 @@ final class Shipper {
                         ? CompletableFuture.completedFuture(own)
                         : borrow(from, latest, chunkBytes), loop)
                 .thenCompose(found -> {
+                    if (found.isEmpty() && from.equals(tail) && hasCaughtUpOnce(from) && lackedAfter != from.last) {
+                        // A deposed leader may have shipped those entries since the survey.
+                        lackedAfter = from.last;
+                        forget();
+                        return CompletableFuture.completedFuture(true);
+                    }
                     lackingSince = null;
                     if (!from.equals(tail)) return CompletableFuture.completedFuture(false);
                     if (found.isEmpty()) {

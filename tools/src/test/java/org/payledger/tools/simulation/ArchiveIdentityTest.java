@@ -65,7 +65,10 @@ final class ArchiveIdentityTest {
     @Test
     void aShardThatMovedDuringAnOutageShipsTheLogThatItLeftBehind() throws IOException {
         long during = moveTheShardDuringAnOutage();
+        int leader = archive.cluster.leadersOf(0).getFirst();
+        script.kill(leader);
         archive.bucket.failing.clear();
+        script.start(leader);
         assertCaughtUpWith(during);
         archive.cluster.demand("the end of the old replicas",
                 () -> Stream.of(0, 1, 2).allMatch(id -> archive.cluster.status(id, 0).isEmpty()));
