@@ -52,6 +52,9 @@ public interface AppliedLog {
     /** If the replica is in a lineage, it stops leading, and does not stand again before its {@link Arbiter} agrees. */
     void suspend(Arbiter.History history);
 
+    /** The last entry that the replica knows to be committed, if it runs. The mark has no members. */
+    CompletableFuture<Optional<LogMark>> lastCommitted();
+
     /** Where it ends, if the replica's log goes on beyond a forced quorum. */
     CompletableFuture<Optional<LogMark>> endIfForced();
 

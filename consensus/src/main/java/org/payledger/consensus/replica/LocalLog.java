@@ -114,6 +114,13 @@ final class LocalLog implements AppliedLog {
     }
 
     @Override
+    public CompletableFuture<Optional<LogMark>> lastCommitted() {
+        return CompletableFuture.supplyAsync(() -> Optional.ofNullable(runs.get())
+                .map(run -> LogReader.markOf(run.lineage, run.raft.log().at(run.raft.log().commit()), Membership.NONE)),
+                loop);
+    }
+
+    @Override
     public CompletableFuture<Optional<LogMark>> endIfForced() {
         return CompletableFuture.supplyAsync(() -> Optional.ofNullable(runs.get())
                 .filter(run -> run.lineage.forcedQuorums() > 0 && !order.lacksOwnForcing(run))

@@ -86,8 +86,10 @@ public record Restoration(String location, RestorePoint point, List<String> revo
      * Fills an empty directory with a shard's first state. It works beside it.
      *
      * @param store that of the location
+     * @param clusterVersion the new cluster's
      */
-    public void fetch(ObjectStore store, int shard, Path into, RandomGenerator.SplittableGenerator random,
+    public void fetch(ObjectStore store, int shard, int clusterVersion, Path into,
+            RandomGenerator.SplittableGenerator random,
             Listener listener) throws IOException {
         RestorePoint.Replays replays = point.replays();
         if (replays != null && shard < replays.shards().size()) {
@@ -98,7 +100,7 @@ public record Restoration(String location, RestorePoint point, List<String> revo
         } else if (shard < point.cuts().size()) {
             SharedFiles.ofBackups(store).fetchAll(point.cuts().get(shard).manifest(), into, listener.copied());
         }
-        RestoredShard.prepare(shard, point.shards(), into, point.rules(), point.timeMicros(), revoked,
+        RestoredShard.prepare(shard, point.shards(), into, point.rules(), point.timeMicros(), clusterVersion, revoked,
                 rows -> relocateVolumes(rows, listener.warn()), random.split());
     }
 

@@ -6,11 +6,13 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.payledger.codec.Codec;
+import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Register;
 import org.payledger.ledger.shard.moves.MilestoneBook;
 import org.payledger.ledger.shard.recovery.LostClaims;
 import org.payledger.ledger.shard.state.Header;
+import org.payledger.ledger.shard.state.ResendingGate;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.StoreReader;
@@ -36,12 +38,13 @@ public final class RestoredShard {
      *
      * @param shards how many held anything
      * @param timeMicros the backup's
+     * @param clusterVersion the new cluster's. Each node may prepare its own replica, so the rows must be those of that version's release
      * @param revoked the hashes of API keys that are known to have been revoked, even after that time
      * @param amend makes further changes to the rows
      * @param random names the files that it writes
      */
     public static void prepare(int shard, int shards, Path checkpoint, LedgerRules rules, long timeMicros,
-            List<String> revoked,
+            int clusterVersion, List<String> revoked,
             Consumer<Store> amend, RandomGenerator random)
             throws IOException {
         Path work = checkpoint.resolveSibling(checkpoint.getFileName() + ".work");
@@ -52,8 +55,10 @@ public final class RestoredShard {
             LostClaims.restartCount(store);
             MilestoneBook.forgetForcingsFrom(shards, store);
             LostClaims.noteRestore(store, timeMicros);
+            boolean isFinalized = clusterVersion >= Gateway.VERSION_7;
+            if (isFinalized) ResendingGate.beginIn(store);
             if (shard == 0) {
-                turnApiKeysOff(store, revoked);
+                turnApiKeysOff(store, revoked, isFinalized);
                 // Forced quorums are counted from 0 again, so this would pass for the next one's.
                 store.delete(Table.REGISTERS, RowKeys.register(Rescue.REGISTER));
                 store.put(Table.REGISTERS, RowKeys.register(LATEST_REGISTER),
@@ -73,10 +78,10 @@ public final class RestoredShard {
         return row == null ? 0 : Math.toIntExact(REGISTER.decode(row).version());
     }
 
-    private static void turnApiKeysOff(Store store, List<String> revoked) {
+    private static void turnApiKeysOff(Store store, List<String> revoked, boolean mayBeginTable) {
         byte[] key = RowKeys.register(KeyTable.REGISTER);
         byte[] row = store.get(Table.REGISTERS, key);
-        if (row == null && revoked.isEmpty()) return;
+        if (row == null && (revoked.isEmpty() || !mayBeginTable)) return;
         Register keys = row == null ? new Register(0, new byte[0]) : REGISTER.decode(row);
         store.put(Table.REGISTERS, key,
                 REGISTER.encode(new Register(keys.version() + 1, KeyTable.of(keys).restored(revoked).encode())));

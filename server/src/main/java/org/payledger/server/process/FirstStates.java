@@ -38,7 +38,8 @@ final class FirstStates {
                 Path work = directory.archiveCopy(shard);
                 Disk.deleteTree(work);
                 Path state = Files.createDirectories(work.resolve("state"));
-                restoration.fetch(store, shard, state, new SplittableRandom(new SecureRandom().nextLong()),
+                restoration.fetch(store, shard, map.clusterVersion(), state,
+                        new SplittableRandom(new SecureRandom().nextLong()),
                         new Restoration.Listener(_ -> {}, LOG::warn));
                 Consensus.found(directory.consensus(), shard, node, map.holdersOf(shard), state);
                 Disk.deleteTree(work);

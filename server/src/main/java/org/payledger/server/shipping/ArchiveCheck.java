@@ -205,9 +205,11 @@ record ArchiveCheck(Loop loop, Maps maps, Volumes volumes, Silence silence) {
         AppliedLog log = host.replica().appliedLog();
         Need choice = terms.preference() == Preference.REPLICA ? Need.NOTHING : Need.OPERATORS_CHOICE;
         CompletableFuture<Relation> compared = log.relationTo(state.end())
-                .thenCompose(relation -> relation == Relation.HOLDS
-                        ? lacks(host, state).thenApply(lacks -> lacks ? Relation.DIFFERS : relation)
-                        : completedFuture(relation));
+                .thenCompose(relation -> (switch (relation) {
+                    case HOLDS -> lacks(host, state);
+                    case LACKS -> hasLeft(log, state);
+                    default -> completedFuture(false);
+                }).thenApply(differs -> differs ? Relation.DIFFERS : relation));
         return compared.thenCompose(relation -> log.endIfForced().thenApplyAsync(forced -> {
             Age age = forced.map(state::ageBeside).orElse(Age.NOT_EARLIER);
             if (age == Age.EARLIER) return Need.NOTHING;
@@ -221,6 +223,13 @@ record ArchiveCheck(Loop loop, Maps maps, Volumes volumes, Silence silence) {
                 case DIFFERS -> choice;
             };
         }, loop));
+    }
+
+    /** Whether a replica that has less than a state has committed something else. */
+    private CompletableFuture<Boolean> hasLeft(AppliedLog log, LastState state) {
+        return log.lastCommitted().thenComposeAsync(own -> own.isEmpty()
+                ? completedFuture(false)
+                : loop.offload(Loop.Workers.URGENT, () -> state.contradicts(own.get())), loop);
     }
 
     private static IOException fault(ClusterArchive archive, String what) {

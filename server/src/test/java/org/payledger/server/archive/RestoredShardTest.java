@@ -13,10 +13,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.codec.Codec;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Register;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.protocol.Resending;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.shard.state.Stopwatch;
@@ -44,7 +47,7 @@ final class RestoredShardTest {
             store.export(cut).join();
         }
         long asOf = LAST_ENTRY + 900_000;
-        RestoredShard.prepare(0, 1, cut, RULES, asOf, List.of(), _ -> {}, random);
+        RestoredShard.prepare(0, 1, cut, RULES, asOf, 7, List.of(), _ -> {}, random);
 
         try (DurableStore store = open("new")) {
             store.restore(cut);
@@ -59,8 +62,8 @@ final class RestoredShardTest {
             enter(store, LAST_ENTRY);
             store.export(cut).join();
         }
-        RestoredShard.prepare(0, 1, cut, RULES, LAST_ENTRY + 1, List.of(), _ -> {}, random);
-        RestoredShard.prepare(0, 1, cut, RULES, LAST_ENTRY + 2, List.of(), _ -> {}, random);
+        RestoredShard.prepare(0, 1, cut, RULES, LAST_ENTRY + 1, 7, List.of(), _ -> {}, random);
+        RestoredShard.prepare(0, 1, cut, RULES, LAST_ENTRY + 2, 7, List.of(), _ -> {}, random);
 
         try (DurableStore store = open("new")) {
             store.restore(cut);
@@ -83,7 +86,7 @@ final class RestoredShardTest {
                     value) -> store.put(Table.REGISTERS, RowKeys.register(name), codec.encode(new Register(2, value))));
             store.export(cut).join();
         }
-        RestoredShard.prepare(0, 1, cut, RULES, LAST_ENTRY + 1, List.of(), _ -> {}, random);
+        RestoredShard.prepare(0, 1, cut, RULES, LAST_ENTRY + 1, 7, List.of(), _ -> {}, random);
 
         try (DurableStore store = open("new")) {
             store.restore(cut);
@@ -97,12 +100,26 @@ final class RestoredShardTest {
     @Test
     void aRevocationIsKeptThoughTheLedgerHadNoKeyYet() throws IOException {
         Path cut = Files.createDirectory(root.resolve("cut"));
-        RestoredShard.prepare(0, 1, cut, RULES, LAST_ENTRY, List.of("abc"), _ -> {}, random);
+        RestoredShard.prepare(0, 1, cut, RULES, LAST_ENTRY, 7, List.of("abc"), _ -> {}, random);
 
         try (DurableStore store = open("new")) {
             store.restore(cut);
             byte[] row = requireNonNull(store.get(Table.REGISTERS, RowKeys.register(KeyTable.REGISTER)));
             assertThat(KeyTable.of(Codec.of(Register.class).decode(row)).revoked()).containsExactly("abc");
+        }
+    }
+
+    /** A node of 0.6.0 may prepare another replica of the same shard. */
+    @ParameterizedTest
+    @ValueSource(ints = {6, 7})
+    void onlyAClusterAtVersion7GetsRowsThatTheReleaseBeforeDidNotWrite(int version) throws IOException {
+        Path cut = Files.createDirectory(root.resolve("cut"));
+        RestoredShard.prepare(0, 1, cut, RULES, LAST_ENTRY, version, List.of("abc"), _ -> {}, random);
+
+        try (DurableStore store = open("new")) {
+            store.restore(cut);
+            for (String name : List.of(Resending.REGISTER, KeyTable.REGISTER))
+                assertThat(store.get(Table.REGISTERS, RowKeys.register(name)) != null).as(name).isEqualTo(version == 7);
         }
     }
 

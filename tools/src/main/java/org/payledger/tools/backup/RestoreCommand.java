@@ -185,7 +185,7 @@ public final class RestoreCommand implements Callable<Integer> {
         try (ObjectStore store = new Location(restoration.location()).open();
                 Progress progress = new Progress(err, "bytes")) {
             return directory.foundSideBySide(empty, sites, nodes.security(), JvmOptions.forSites(sites),
-                    (shard, into) -> restoration.fetch(store, shard, into,
+                    (shard, into) -> restoration.fetch(store, shard, empty.clusterVersion(), into,
                             new SplittableRandom(new SecureRandom().nextLong()),
                             new Restoration.Listener(progress::add, err::println)));
         }

@@ -140,7 +140,8 @@ final class ArchiveScript implements AutoCloseable {
         try (var diary = new Diary(simulation.scheduler(), _ -> {})) {
             var restored = new Cluster(simulation, Plan.calm(), diary,
                     ClusterMap.empty(3, point.rules(), point.genesis(), point.slots()), (shard, directory) -> {
-                        new Restoration("", point, List.of()).fetch(store, shard, Files.createDirectories(directory),
+                        new Restoration("", point, List.of()).fetch(store, shard, ClusterMap.FORMAT,
+                                Files.createDirectories(directory),
                                 random,
                                 new Restoration.Listener(_ -> {}, _ -> {}));
                         return directory;

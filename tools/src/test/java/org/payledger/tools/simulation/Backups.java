@@ -118,7 +118,8 @@ final class Backups {
             var restored = new Cluster(simulation, cluster.plan.withoutFaults(), diary,
                     ClusterMap.empty(cluster.plan.replicas(), point.rules(), point.genesis(), point.slots()),
                     (shard, directory) -> {
-                        restoration.fetch(source.store, shard, Files.createDirectories(directory), random,
+                        restoration.fetch(source.store, shard, ClusterMap.FORMAT, Files.createDirectories(directory),
+                                random,
                                 new Restoration.Listener(_ -> {}, diary::note));
                         return directory;
                     });

@@ -14,6 +14,7 @@ import org.payledger.server.archive.ClusterArchive;
 import org.payledger.server.archive.LastState;
 import org.payledger.server.archive.ShardArchive;
 import org.payledger.server.shipping.ArchiveTerms;
+import org.payledger.server.shipping.CopyRequest;
 import org.payledger.server.shipping.Waiver;
 import org.payledger.simulator.Machine;
 import org.payledger.testkit.KnownIssue;
@@ -92,6 +93,37 @@ final class RolledBackDisksTest extends ArchivedShard {
             small.script.forceWithMap(0, 0);
             assertThat(small.balanceAfterADeposit()).isEqualTo(2002);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theOperatorChoosesThoughTheArchivesHistoryIsTheLongerOne(boolean hasTransaction) throws IOException {
+        var copies = cluster.ids().stream().map(id -> cluster.machine(id).disk().snapshot()).toList();
+        for (int left = 200; left > 0; left--)
+            archive.deposit();
+        archive.depositAndShip();
+        for (int id : cluster.ids()) {
+            Machine machine = cluster.machine(id);
+            machine.losePower();
+            machine.disk().restore(copies.get(id));
+            cluster.invariants.excuseLoss(id);
+            archive.bucket.failing.put(id, 1.0);
+            new Waiver(NodeProcess.directoryOn(machine.disk())).give(machine.wallMicros());
+        }
+        cluster.invariants.forgetStates(0, 0);
+        script.start(0, 1, 2);
+        script.awaitWell();
+        if (hasTransaction) archive.deposit();
+        archive.bucket.failing.clear();
+        script.runFor(20);
+        script.kill(1, 2);
+
+        assertThat(archive.ask(0, 0).stage()).isEqualTo(CopyRequest.Stage.UNDECIDED);
+        script.terms = new ArchiveTerms(null, ArchiveTerms.Preference.REPLICA);
+        assertThat(archive.ask(0, 0).stage()).isEqualTo(CopyRequest.Stage.DONE);
+        script.forceWithMap(0, 0);
+
+        assertThat(archive.balanceAfterADeposit()).isEqualTo(hasTransaction ? 3 : 2);
     }
 
     private static void forgeAnEntry(ArchiveScript of) throws IOException {

@@ -99,7 +99,6 @@ public final class LostClaims implements MoveRecovery {
     public static void noteRestore(Store store, long timeMicros) {
         // This does nothing if the register is set already.
         new Registers(store).set(new Command.SetRegister(RESTORED, 0, Codec.of(Long.class).encode(timeMicros)));
-        ResendingGate.beginIn(store);
     }
 
     @Override
