@@ -5,8 +5,9 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,44 +17,53 @@ import org.slf4j.LoggerFactory;
  */
 final class CacheComparison {
     private static final Logger LOG = LoggerFactory.getLogger(CacheComparison.class);
-    /** The next check sees to any more. */
-    private static final int MOST_KEPT_BYTES = 4 << 20;
+
+    /** @param checksum that of its bytes as the check read them */
+    private record Piece(long offset, int length, long checksum) {}
 
     private final Path file;
     private final Medium medium;
-    private final Map<Long, byte[]> differing = new LinkedHashMap<>();
-    private int keptBytes;
-    /** Not every file system can be read past its cache. */
+    private final List<Piece> differing = new ArrayList<>();
+    /** Not every file system can be read past its cache. One bad sector does not show that. */
     private final boolean isPossible;
 
-    CacheComparison(Path file, Medium medium) {
+    CacheComparison(Path file, long fileBytes, Medium medium) {
         this.file = file;
         this.medium = medium;
-        isPossible = fromMedium(0, 1).hasRemaining();
+        isPossible = fromMedium(0, 1).hasRemaining() || fromMedium(fileBytes - 1, 1).hasRemaining();
     }
 
     /** Takes bytes that have been read through the cache. */
     void compare(long offset, ByteBuffer cached) {
-        if (!isPossible || keptBytes >= MOST_KEPT_BYTES || cached.equals(fromMedium(offset, cached.remaining())))
-            return;
-        byte[] bytes = new byte[cached.remaining()];
-        cached.get(bytes);
-        differing.put(offset, bytes);
-        keptBytes += bytes.length;
+        if (isPossible && !cached.equals(fromMedium(offset, cached.remaining())))
+            differing.add(new Piece(offset, cached.remaining(), checksumOf(cached)));
     }
 
-    /** Call it only once all that was compared has passed its checksums. */
-    void mend() throws IOException {
-        if (differing.isEmpty()) return;
+    /** Call it only once all that was compared has passed its checksums. Returns how many bytes it has written. */
+    long mend() throws IOException {
+        if (differing.isEmpty()) return 0;
         LOG.warn("The disk has damaged {} at or after byte {}. The system's cache was sound, and is written again",
-                file, differing.keySet().iterator().next());
+                file, differing.getFirst().offset);
+        var cache = new RunFile(file, false, () -> {});
+        long written = 0;
         try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
-            for (var piece : differing.entrySet()) {
-                for (ByteBuffer left = ByteBuffer.wrap(piece.getValue()); left.hasRemaining();)
-                    channel.write(left, piece.getKey() + left.position());
+            for (Piece piece : differing) {
+                ByteBuffer bytes = ByteBuffer.allocate(piece.length);
+                cache.read(piece.offset, bytes);
+                if (checksumOf(bytes.flip()) != piece.checksum)
+                    throw cache.damaged("the disk has changed it at or after byte " + piece.offset);
+                while (bytes.hasRemaining())
+                    written += channel.write(bytes, piece.offset + bytes.position());
             }
             channel.force(false);
         }
+        return written;
+    }
+
+    private static long checksumOf(ByteBuffer bytes) {
+        var crc = new CRC32C();
+        crc.update(bytes.duplicate());
+        return crc.getValue();
     }
 
     /** Empty if they cannot be read. */

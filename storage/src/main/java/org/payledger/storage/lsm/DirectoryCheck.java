@@ -90,7 +90,7 @@ final class DirectoryCheck implements FileCheck {
         Reading(RunInfo run, Path path, Medium medium) {
             this.run = run;
             file = new RunFile(path, true, () -> {});
-            comparison = new CacheComparison(path, medium);
+            comparison = new CacheComparison(path, run.fileBytes(), medium);
             file.compareWith(comparison);
             outline = new Outline(run);
             buffer = outline.newBuffer();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -121,6 +122,27 @@ class DamageTest {
             assertThatThrownBy(() -> store.checkFiles(disk).advance(() -> false)).isInstanceOf(DamagedStore.class);
             assertThat(Files.getLastModifiedTime(run)).as("the last write from a damaged cache").isEqualTo(longAgo);
         }
+    }
+
+    @Test
+    void damageBeneathTheCacheIsWrittenAgainHoweverLargeItIs() throws IOException {
+        int piece = 1 << 20;
+        byte[] intact = new byte[6 * piece];
+        random.nextBytes(intact);
+        Path file = Files.write(root.resolve("large"), intact);
+        var comparison = new CacheComparison(file, intact.length, (_, offset, into) -> {
+            if (offset == 0) throw new IOException("a bad sector");
+            into.position(into.limit());
+        });
+        for (int at = 0; at < intact.length; at += piece)
+            comparison.compare(at, ByteBuffer.wrap(intact, at, piece));
+        assertThat(comparison.mend()).isEqualTo(intact.length);
+        assertThat(file).hasBinaryContent(intact);
+
+        intact[5 * piece] ^= 1;
+        Files.write(file, intact);
+        assertThatThrownBy(comparison::mend).as("once the sound page has left the cache")
+                .isInstanceOf(DamagedStore.class);
     }
 
     @Test
