@@ -22,6 +22,18 @@ Other work shared those cores, and nothing ran on the benchmark machine. Only th
 A saturated loop has few turns, and half a millisecond parses only a few events of 3 KB. So four of eight runs fell behind for good, and none of the six with the longer slice did. **The ranges still overlap**, since the old code's good runs were as good.
 The last row leaves the standard mix and unsigned floods as they were. A turn that starts such events can be 3.5 ms longer.
 
+## A slice that grows with the turn: built, and dropped
+
+The refusals come from a fixed slice in a turn that grows long, as `AdmissionTest.refusesNoSignedEventWhilePaymentsMakeEachTurnLong` models. So we gave a turn with signed events half of the last turn's length, from 4 to 20 ms.
+The method was the one above, for 40 s, on a machine whose load was about 90 on 32 cores. Each row is one run, and no answer was wrong.
+
+| Slice | Notifications that were answered | Requests resent | Requests with no final answer in a minute |
+|---|---|---|---|
+| 4 ms | 11,424 | 81,355 | 1,510 |
+| Growing | 6,362 | 169,057 | 4,949 |
+
+Both fell behind for good, since the node had only a part of its core. So this shows no gain, and cannot rule one out on a quiet machine. The answer is a 429, which Stripe retries, and healing fetches what it gives up on.
+
 ## Wrong guesses
 
 - We first blamed the lane's room, which grows only while requests take under 300 ms. Its least size over an event's latency gave just the rate that we saw, and one pair of runs agreed. Three more pairs showed **no gain by itself**.
