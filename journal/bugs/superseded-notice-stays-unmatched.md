@@ -14,4 +14,4 @@ added nothing when it came again, and stayed listed.
 **Cost.** None.
 
 **What is left.** An exception from before cluster version 7 has no sums. It reads the same whether the payment has all that
-its notice said or less, so withdrawing it could hide money that never moved.
+its notice said or less, so withdrawing it could hide money that never moved. [Most such are now withdrawn](old-notice-stays-unmatched.md).

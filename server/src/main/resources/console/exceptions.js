@@ -4,7 +4,7 @@ import { get, path, post } from './api.js';
 import { alertBox, attempt, badge, card, el, heading, idLink, money, pagedTable, time } from './ui.js';
 
 // An exception's text is its identity, so the ledger never rewords it. This finds the amounts by the words around them.
-const AMOUNT = new RegExp(String.raw`(?<=(?:\b(?:for|of|by|to|and|with|collected|paid out|refunded,)|:) )(\d+)`
+const AMOUNT = new RegExp(String.raw`(?<=(?:\b(?:for|of|by|(?:up|come|from \d+) to|and|with|collected|paid out|refunded,)|:) )(\d+)`
   + String.raw`(?: (?:in )?([A-Z]{3})\b|(?= of a payment of \d+ ([A-Z]{3}))|(?=$|[,:;]| (?:refunded|lost|open|disputed|with th)))`, 'g');
 
 /** The currency of the payment that an exception is about, or null if the ledger has none, or cannot say now. */

@@ -152,17 +152,45 @@ final class OldRefundsTest {
         assertThat(ledger.openKinds()).containsExactly(Case.Kind.CONTRADICTION);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aNoticeThatWasListedBeforeTheUpgradeIsWithdrawnOnceItIsApplied(boolean isRefund) {
+        Notice notice = isRefund ? refundOf(1000) : dispute(Fact.Type.DISPUTE_WON, 0);
+        assertThat(listedAfter(notice, notice)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void butNotWhileItMayHaveHadLargerSums(boolean isRefund) {
+        assertThat(isRefund
+                ? listedAfter(refundOf(1000), refundOf(600))
+                : listedAfter(dispute(Fact.Type.DISPUTE_LOST, 3), dispute(Fact.Type.DISPUTE_LOST, 0)))
+                .containsExactly(Case.Kind.UNMATCHED);
+    }
+
     @Test
     @KnownIssue(symptom = "the exceptions.*UNMATCHED")
-    void aNoticeThatWasListedBeforeTheUpgradeIsWithdrawnOnceItIsApplied() {
+    void aPartialCapturesNoticeThatWasListedBeforeTheUpgradeIsWithdrawnToo() {
+        assertThat(listedAfter(refundOf(600), refundOf(600))).as("the exceptions").isEmpty();
+    }
+
+    private static Notice refundOf(long captured) {
+        return new Notice.Refund(Charge.own("c", captured), new Fact(Fact.Type.REFUND_SUCCEEDED, "r", 5), "", 0);
+    }
+
+    private static Notice dispute(Fact.Type type, long reinstated) {
+        return new Notice.Dispute(Charge.own("c", 1000), new Fact(type, "d", 5), reinstated, 0);
+    }
+
+    /** The first notice waits too long before the upgrade, and the payment gets the second after it. */
+    private List<Case.Kind> listedAfter(Notice old, Notice later) {
         ledger.version = RuleVersion.V0_6;
         ledger.await(ledger.gateway.tick(0));
         ledger.sweepAfter(0);
-        var notice = new Notice.Refund(Charge.own("c", 1000), new Fact(Fact.Type.REFUND_SUCCEEDED, "r", 5), "", 0);
-        ledger.await(ledger.gateway.notifyByKey("order", notice, () -> true));
+        ledger.await(ledger.gateway.notifyByKey("order", old, () -> true));
         ledger.sweepAfter(TimeUnit.DAYS.toMicros(2));
-        ledger.notify(upgradeAfter("ask id=own amount=1"), notice);
+        ledger.notify(upgradeAfter("ask id=own amount=1"), later);
         ledger.sweepAfter(TimeUnit.MINUTES.toMicros(2));
-        assertThat(ledger.openKinds()).as("the exceptions").isEmpty();
+        return ledger.openKinds();
     }
 }

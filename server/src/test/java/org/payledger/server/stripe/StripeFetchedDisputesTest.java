@@ -115,6 +115,20 @@ class StripeFetchedDisputesTest extends StripeScript {
         assertThat(rig.node.balance("disputes:USD")).as("what is held").isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aDisputeThatWasPreventedAndOpensAgainIsNotWon(boolean thin) {
+        Sale sale = sale().pay();
+        rig.push();
+        Dispute dispute = sale.withdraw(sale.inquire(3_000), "needs_response");
+        sale.close(dispute, "prevented", 3_000);
+        sale.withdraw(dispute, "needs_response");
+        if (thin) rig.thin("charge.dispute.closed", dispute.getId());
+        else
+            rig.push();
+        assertThat(rig.node.get("/v1/payments/" + id).json().at("/disputes/0/status").asString()).isNotEqualTo("won");
+    }
+
     private Dispute winAndOpenAgain(Sale sale, boolean thin) {
         rig.push();
         Dispute dispute = sale.withdraw(sale.inquire(3_000), "needs_response");

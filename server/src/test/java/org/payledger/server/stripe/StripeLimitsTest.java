@@ -112,6 +112,16 @@ class StripeLimitsTest extends StripeScript {
     }
 
     @Test
+    void aReturnInTheSecondOfASuccessIsListed() {
+        Sale sale = sale().pay();
+        sale.finish(sale.refund(3_000, "pending", Map.of()), true);
+        rig.account.second--;
+        comeBack(sale.lastRefund);
+        rig.push();
+        expect("succeeded 7000", "unfollowed");
+    }
+
+    @Test
     void aReturnThatOvertakesTheSuccessBeforeItIsListedAgain() {
         expectASecondReturnAfter(60);
     }

@@ -276,6 +276,21 @@ class ConsoleTest extends ConsoleScript {
     }
 
     @Test
+    void showsAKeyThatIsANumberAsItIs() {
+        String detail = "the charge belongs to 1001, and is now said to belong to 1002";
+        browser.executeScript(
+                """
+                        const real = fetch, detail = arguments[0];
+                        window.fetch = async (url, options) => !url.startsWith('/v1/exceptions') ? real(url, options)
+                            : Response.json({missing_shards: [], next_cursor: null, data: [
+                                {id: 'exc_1', kind: 'contradiction', subject: 'ch_1', created: new Date().toISOString(), detail}]});
+                        """,
+                detail);
+        await("//nav/a[.='Exceptions']").click();
+        assertThat(await("//tr[contains(., 'ch_1')]").getText()).contains(detail).doesNotContain("minor units");
+    }
+
+    @Test
     void showsEveryAmountWithinThePhonesScreen() {
         String id = pay("web-phone", 123_456_789);
         browser.executeCdpCommand("Emulation.setDeviceMetricsOverride",

@@ -22,6 +22,7 @@ import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Outcome;
+import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Sequel;
 import org.payledger.ledger.model.ShardStatus;
@@ -49,6 +50,8 @@ final class SettledNotices {
     private static final Pattern CAPTURE = Pattern.compile("payment\\.succeeded for (\\d+) by (.*)");
     private static final Pattern SUMS = Pattern
             .compile("((?:refund|dispute)\\..* of (.*)), with (\\d{1,18}) captured(?: and (\\d{1,18}) reinstated)?");
+    private static final Pattern WITHOUT_SUMS = Pattern
+            .compile("(?:refund\\.\\w+|dispute\\.won) .* for \\d+ of charge .*");
 
     private final Gateway gateway;
     private final int shard;
@@ -86,13 +89,26 @@ final class SettledNotices {
         return gateway.findByKey(ofOneKey.getFirst().subject()).thenCompose(found -> {
             if (!(found.orElse(null) instanceof Outcome.Applied<Tracked>(Tracked made, _)))
                 return completedFuture(true);
+            long whole = mostCaptured(made.recorded());
             return factsOf(
                     made.sequel() instanceof Sequel.Captured(TransactionId capture) ? capture : made.recorded().id())
-                    .thenCompose(
-                            facts -> Futures.all(ofOneKey.stream().filter(one -> isAmong(one.detail(), facts)).toList(),
-                                    one -> withdraw(one, made.recorded())))
+                    .thenCompose(facts -> Futures.all(
+                            ofOneKey.stream().filter(one -> isAmong(withLargestSums(one.detail(), whole), facts))
+                                    .toList(),
+                            one -> withdraw(one, made.recorded())))
                     .thenApply(_ -> true);
         });
+    }
+
+    private static long mostCaptured(Recorded made) {
+        return made.cause() instanceof Cause.Payment ? PaymentTerms.of(made).amount() : 0;
+    }
+
+    /** A case from before cluster version 7 has no sums. Of a refund or a win, only the captured total can matter. */
+    private static String withLargestSums(String notice, long whole) {
+        return whole > 0 && !SUMS.matcher(notice).matches() && WITHOUT_SUMS.matcher(notice).matches()
+                ? notice + ", with " + whole + " captured"
+                : notice;
     }
 
     /** Two payments can have like facts, so it stays if it may be of the key's earlier use, or was found too old for this one. */
