@@ -11,6 +11,9 @@ with no label gave its intent's, which made the correction seem undone.
 **Fix.** The file keeps the time of the last removal apart, and that only keeps a late event from being listed. The intent's label
 stands in only while no edit of the charge's own is known.
 
+A tester, a model, then read that a mistyped id in place of the removal does the same. It now counts as one
+(`aCorrectionCountsThoughAMistypedIdHasSinceReplacedIt`).
+
 **Tests.** Six new rows of `StripeEarlyChargesTest.theLastOfSeveralUnpaidKeysGetsTheCharge`, and
 `aCorrectionCountsThoughTheLabelHasSinceBeenRemoved`, whose intent may now keep the first label.
 

@@ -82,7 +82,7 @@ final class Naming {
     boolean addChargesLabel(Sighting sighting, Envelope event, Supplier<Optional<JsonNode>> present) {
         PaymentName first = file.name;
         boolean isCharges = Sighting.Kind.ofEvent(event.type()).equals(Optional.of(Sighting.Kind.CHARGE));
-        // A removal names nothing, so the last name before it still counts.
+        // A removal or a mistyped id names nothing, so the last name before it still counts.
         String removals = Labels.removalsOf(file.id);
         boolean isLate = isCharges && file.labels.supersede(file.id, event);
         // Of two edits in one second, the later one replaces what the earlier gave.
@@ -97,7 +97,7 @@ final class Naming {
             // An edit of other metadata must not hide the edit of the label that it has overtaken.
             if (PaymentName.isEditedBy(event) || !file.payment.isEmpty() || Objects.equals(first, sighting.name())) {
                 file.labels = file.labels.with(
-                        new Labels.Label(sighting.name() == null ? removals : file.id, null, event.time(), true,
+                        new Labels.Label(namesNothing(sighting.name()) ? removals : file.id, null, event.time(), true,
                                 false));
             }
             if (first != null) {
@@ -112,7 +112,12 @@ final class Naming {
     /** An intent's label stands in only for one that the charge never had, since it may have been corrected there. */
     private @Nullable PaymentName presentLabel(JsonNode charge) {
         PaymentName own = PaymentName.in(charge);
-        return own != null || file.labels.haveEditOf(file.id) ? own : PaymentName.in(charge.path("payment_intent"));
+        if (own == null && !file.labels.haveEditOf(file.id)) return PaymentName.in(charge.path("payment_intent"));
+        return namesNothing(own) ? null : own;
+    }
+
+    private boolean namesNothing(@Nullable PaymentName label) {
+        return label == null || (!label.byKey() && meansNone(label));
     }
 
     /**

@@ -128,6 +128,17 @@ class StripeEarlyChargesTest extends StripeScript {
     }
 
     @ParameterizedTest
+    @CsvSource({"true, 0 1 2", "true, 0 2 1", "false, 0 2 1"})
+    void aCorrectionCountsThoughAMistypedIdHasSinceReplacedIt(boolean withApi, String order) throws IOException {
+        restart(withApi, false);
+        rig.sale("wrong", 500).pay().relabel(Map.of("payledger_key", LATE))
+                .relabel(Map.of("payledger_payment", "pay_typo"));
+        var events = rig.account.take().stream().filter(event -> event.getType().startsWith("charge.")).toList();
+        rig.send(Stream.of(order.split(" ", -1)).map(Integer::parseInt).map(events::get).toList());
+        expectOnlyTheLateKeyToBeConfirmed();
+    }
+
+    @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aLabelMayComeBackFromAKeyThatWasRefused(boolean withApi) throws IOException {
         restart(withApi, false);

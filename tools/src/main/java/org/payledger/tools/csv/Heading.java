@@ -28,7 +28,7 @@ final class Heading {
     /** None of these has a bearing on a unit. In capitals, ALL is a currency. */
     private static final Pattern PLAIN = words("sep=|acct_[a-z0-9]+|" + DATE
             + "|(?:account|amount|balance|customer|limit"
-            + "|merchant)s?|(?-i:[Aa]ll)|and|as|at|credit|export|for|from|in|of|on|opening|report|settlement|stripe|to");
+            + "|merchant)s?|(?-i:[Aa]ll)|and|as|at|credit|export|for|from|in|of|on|opening|our|report|settlement|stripe|to");
     private static final Pattern MAJOR = words("major units");
     private static final Pattern MINOR = words("(?:\u00a4 )?minor units");
     private static final Pattern MINOR_OR_CENTS = words("(?:\u00a4 )?(?:minor units|cents)");

@@ -22,6 +22,7 @@ final class WorkbookSink implements Sink {
     private static final Pattern ESCAPE = Pattern
             .compile("_(?=[xX][0-9A-Fa-f]{1,4}[_\\x{FFFE}\\x{FFFF}])|[\\x{FFFE}\\x{FFFF}]");
     private static final int COLUMN_CHARACTERS = 24;
+    private static final int CELL_CHARACTERS = 32_767;
 
     private final Workbook workbook;
     private final String name;
@@ -63,11 +64,26 @@ final class WorkbookSink implements Sink {
             if (cell instanceof BigInteger number && number.abs().compareTo(EXACT_BELOW) < 0) {
                 sheet.value(nextRow, column, number.longValueExact());
             } else {
-                sheet.inlineString(nextRow, column, ESCAPE.matcher(cell.toString())
-                        .replaceAll(match -> "_x%04X_".formatted((int) match.group().charAt(0))));
+                appendText(column, cell.toString());
             }
         }
         nextRow++;
+    }
+
+    /** Only metadata can be too long for a cell. It is the last column, so it goes on in those to its right. */
+    private void appendText(int column, String text) {
+        int end = Math.min(text.length(), CELL_CHARACTERS);
+        while (end < text.length() && !isPlain(text.substring(end - 1, end + 1))) {
+            end--;
+        }
+        sheet.inlineString(nextRow, column, ESCAPE.matcher(text.substring(0, end))
+                .replaceAll(match -> "_x%04X_".formatted((int) match.group().charAt(0))));
+        if (end < text.length()) appendText(column + 1, text.substring(end));
+    }
+
+    /** A cut must not halve a character, or leave a space at a cell's end, where it would be dropped. */
+    private static boolean isPlain(String aroundCut) {
+        return aroundCut.chars().noneMatch(one -> one == ' ' || Character.isSurrogate((char) one));
     }
 
     @Override

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -233,6 +234,21 @@ record CommandsTest(TestCluster cluster) {
         run("export entries -o " + dir.resolve("entries.xlsx"));
         try (FileSystem zip = FileSystems.newFileSystem(dir.resolve("entries.xlsx"))) {
             assertThat(Files.readString(zip.getPath("xl/worksheets/sheet1.xml"))).contains("a_xFFFF_b_xFFFE_c");
+        }
+    }
+
+    @Test
+    void aWorkbookContinuesMetadataThatIsTooLongForACell(@TempDir Path dir) throws IOException {
+        run("account create wordy merchant DKK");
+        run("transfer funding:DKK wordy 5 DKK" + IntStream.range(0, 16)
+                .mapToObj(i -> " --metadata k" + i + "=" + "\u0001".repeat(400) + "x").collect(Collectors.joining()));
+        run("export entries -o " + dir.resolve("entries.xlsx"));
+        try (FileSystem zip = FileSystems.newFileSystem(dir.resolve("entries.xlsx"))) {
+            List<String> cells = Pattern.compile("<t[^>]*>([^<]*u0001[^<]*)</t>")
+                    .matcher(Files.readString(zip.getPath("xl/worksheets/sheet1.xml"))).results()
+                    .map(cell -> cell.group(1).replace("&quot;", "\"")).toList();
+            assertThat(cells).map(String::length).allMatch(length -> length <= 32_767);
+            assertThat(String.join("", cells).split("u0001", -1)).hasSize(2 * 16 * 400 + 1);
         }
     }
 
