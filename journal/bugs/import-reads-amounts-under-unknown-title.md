@@ -13,6 +13,10 @@ large. `reconcile` read a report under "Amounts in cents" as major units.
 date, one of a few plain words, or a unit of the row's currency. Anything else stops both commands, which are the only readers
 of CSV. The import also refuses a named column that it does not read, though it is empty.
 
+**What did not work.** A new tester, a model, broke the first version twice. It joined the titles' cells with spaces, so "USD" over the
+balance and "cents" over the limit read as "USD cents". And it took the R of `CREDIT_LIMIT` for the sign of the rand. Cells are now kept
+apart, and a name's own letters are dropped first (`aLetterOfAColumnsNameIsNoCurrencySign`).
+
 **Tests.** `ImportTest.aTitleThatIsNotUnderstoodWholeIsRefused`, `aTitleMayGiveMinorUnits` and `norIsAUnitInTheHeaderDropped`, and
 `ReportTest.aTitleThatMayGiveAnotherUnitIsRefused`.
 

@@ -9,7 +9,10 @@ what a processor never took. But Stripe's notices count the dispute's balance tr
 
 **Fix.** If a dispute with such transactions has wholly come back, its period needs a row for that return.
 
-**Test.** `JudgeDisputesTest.aWonDisputeNeedsItsRowsIfStripeHasBookedThem`.
+A new tester, a model, found three orders of events in which that pair made no step in the ledger, so it still passed. A period now
+also needs as many rows as Stripe's count of the dispute's movements grew in it, after its first `--lateness`.
+
+**Tests.** `JudgeDisputesTest.aWonDisputeNeedsItsRowsIfStripeHasBookedThem`, and the test after it.
 
 **Cost.** A dispute that was both withdrawn and won just before `--from`, and heard of just after, is now excused where it passed.
 Notifications in the ledger's own format do not say whether money moved, so there a missing pair still passes. Its net is right.

@@ -59,7 +59,7 @@ final class Heading {
 
     private Unit read(String currency) {
         String text = CurrencyNames.wordsToSign(PLAIN.matcher(titles).replaceAll(";"), currency) + ";"
-                + LETTERS.matcher(CurrencyNames.toSign(name, currency)).replaceAll("");
+                + CurrencyNames.toSign(LETTERS.matcher(name).replaceAll(""), currency);
         String withoutMinor = (Money.decimals(currency) == 2 ? MINOR_OR_CENTS : MINOR).matcher(text).replaceAll(";");
         String rest = MAJOR.matcher(withoutMinor).replaceAll("\u00a4");
         boolean minor = !withoutMinor.equals(text);

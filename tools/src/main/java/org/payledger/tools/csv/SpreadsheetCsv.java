@@ -146,7 +146,7 @@ public final class SpreadsheetCsv implements AutoCloseable {
                     + (header.matches == 0 ? ". Is it a CSV file with a header row?" : ""));
         }
         titles = header.sample.stream().limit(header.row).flatMap(title -> title.getFields().stream())
-                .collect(Collectors.joining(" "));
+                .collect(Collectors.joining("; "));
         end = new FileEnd(in);
         reader = parser(end, header.separator);
         records = reader.iterator();

@@ -113,13 +113,23 @@ record Judge(Period period) {
                     : Verdict.excused(
                             "a converted charge's rows give only its total, and it was captured in several periods");
         }
-        if (verdict.grade() != Grade.DIFFERS) return verdict;
+        if (verdict.grade() != Grade.DIFFERS) {
+            return lacksMovements(story)
+                    ? new Verdict(Grade.DIFFERS, "the processor has listed more of its movements than the report has")
+                    : verdict;
+        }
         if (story.rows.stream().anyMatch(row -> isUnheardFailure(history, row)))
             return new Verdict(Grade.DIFFERS, NO_FAILURE);
         if (story.netOfRows() != expected) return verdict;
         return new Verdict(Grade.DIFFERS, story.count(Category.DISPUTE_REVERSAL) == 0 && !story.bookedReturns.isEmpty()
                 ? "it was withdrawn and came back, and the report lacks both rows"
                 : "the ledger has no such reversal in the period, or a row is repeated");
+    }
+
+    /** Whatever was booked before the period had been heard of soon after its start. */
+    private boolean lacksMovements(Story story) {
+        return story.part == Part.DISPUTE && story.rows.size() < story.movementsBefore(period.to())
+                - story.movementsBefore(period.from() + period.lateness());
     }
 
     private Verdict bestReading(Story story, History history) {

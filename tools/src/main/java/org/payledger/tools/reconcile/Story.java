@@ -3,7 +3,9 @@ package org.payledger.tools.reconcile;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -67,6 +69,8 @@ final class Story {
     /** The steps by which all of a dispute came back that the processor had said it had taken. Each must have rows. */
     final BitSet bookedReturns = new BitSet(0);
 
+    /** How many movements of a dispute the processor had listed, by the time of each notice. */
+    private final NavigableMap<Long, Long> movementsAt = new TreeMap<>();
     private long reinstated;
     private boolean undone;
     /** What a dispute had claimed when it last closed with nothing withdrawn. */
@@ -120,6 +124,10 @@ final class Story {
     /** How much of a refund or dispute came back from one step up to another. */
     long returnedBetween(int start, int end) {
         return IntStream.range(start, end).mapToLong(step -> Math.max(0, change(step))).sum();
+    }
+
+    long movementsBefore(long time) {
+        return movementsAt.headMap(time).values().stream().reduce(0L, Math::max);
     }
 
     /** What each choice among these steps adds up to. Once there are hundreds of sums, further steps are left out. */
@@ -205,6 +213,7 @@ final class Story {
             learn(fact, fact.amount(), fact.reinstated());
             return;
         }
+        movementsAt.merge(fact.time(), movements, Math::max);
         // A whole state replaces even a win.
         if (undone) reinstated = amount;
         undone = false;

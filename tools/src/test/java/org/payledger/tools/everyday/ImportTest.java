@@ -130,6 +130,8 @@ class ImportTest {
             Balances in EUR      | USD
             Balances in cents    | KWD
             Balances in $/,,,cents | USD
+            ,,,USD,cents         | USD
+            Balances in USD/cents | USD
             """)
     void aTitleThatIsNotUnderstoodWholeIsRefused(String title, String currency) throws IOException {
         String text = title + "/id,kind,currency,balance/a,customer," + currency + ",5000/";
@@ -159,6 +161,12 @@ class ImportTest {
     @ValueSource(strings = {"balance, in thousands", "balance (\u2031)", "balance \uff05"})
     void norIsAUnitInTheHeaderDropped(String names) throws IOException {
         assertThat(check("id,kind,currency," + names + "/a,customer,USD,5000/").status()).isOne();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"CREDIT_LIMIT, ZAR", "Credit Limit, HNL", "OPENING_BALANCE, BWP"})
+    void aLetterOfAColumnsNameIsNoCurrencySign(String column, String currency) throws IOException {
+        assertThat(check("id,kind,currency," + column + "/a,customer," + currency + ",5000/").status()).isZero();
     }
 
     @Test

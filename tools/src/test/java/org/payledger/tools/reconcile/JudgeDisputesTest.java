@@ -69,9 +69,21 @@ class JudgeDisputesTest {
                 .isEqualTo("dispute differs");
         assertThat(
                 judge(paid, opened, won, disputeIs(News.DISPUTE_WON, 600, 0, 4, 0, 140), dispute(-300), dispute(300)))
-                .isEqualTo("dispute undecided");
+                .isEqualTo("dispute differs");
         assertThat(judge(paid, disputeIs(News.DISPUTE_OPENED, 300, 0, 0, 300, 120),
                 disputeIs(News.DISPUTE_WON, 300, 0, 0, -300, 130))).isEmpty();
+    }
+
+    @Test
+    void soDoesOneWhoseMovementsMadeNoStep() {
+        List<Clue> won = List.of(OLD, charged(2, 2), disputeIs(News.DISPUTE_WON, 300, 0, 0, 0, 120),
+                disputeIs(News.DISPUTE_WON, 300, 0, 2, 0, 130));
+        assertThat(judge(won, dispute(-300), dispute(300)) + judge(AFTER, won)).isEmpty();
+        assertThat(judge(won)).isEqualTo("dispute missing in report");
+        List<Clue> lost = List.of(OLD, charged(2, 2), disputeIs(News.DISPUTE_OPENED, 300, 0, 1, 300, 120),
+                disputeIs(News.DISPUTE_LOST, 600, 300, 3, 0, 130));
+        assertThat(judge(lost, dispute(-300), dispute(300), dispute(-300))).isEmpty();
+        assertThat(judge(lost, dispute(-300))).isEqualTo("dispute differs");
     }
 
     @Test
