@@ -24,7 +24,7 @@ The latest time that can be restored is then one before the new shard had slots.
 Seed 91004001208 then showed that this was not enough. Its new shard had no slots in any copy that was forced, so it remembered no other's order.
 A time is now also refused if a lower shard has heard of a shard's order only in a lineage that took the place of the restored one.
 We did not refuse every time at which it had yet to hear, since a large survivor checks its rows for minutes first, and the others serve meanwhile.
-If that later lineage never reached the archive, the mixture goes unnoticed. The restored shard then answers 503, and lists the time to restore instead.
+That later lineage may never have reached the archive. So a shard whose checkpoint is from before it had slots is also refused until shard 0 has heard of its order.
 
 **Tests.** `MixedHistoriesTest`, and for the last two `RestorePlannerTest`. A story of whole nodes did not show it, since its checkpoint came after the shard had taken the other's time.
 The six seeds pass with the fixes laid over their commits.

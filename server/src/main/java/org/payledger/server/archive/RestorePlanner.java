@@ -311,6 +311,10 @@ public final class RestorePlanner {
             }
             // A new shard remembers no other's order, but the others remember its own.
             var order = new Forcing(shard, way.route.stretch().lineageId(), true);
+            // One that was forced before it was needed gets slots only once shard 0 has heard of that.
+            if (way.route.checkpoint().timeMicros() < Coverage.neededFrom(coverage, origin.genesis().shards(), shard)
+                    && way.start.forcings().contains(order) && !ways.getFirst().end.forcings().contains(order))
+                throw mixed(way, shard, shard, timeMicros);
             for (int other = 0; other < shard; other++) {
                 if (isHeardOnlyAfterAForcing(order, other, ways.get(other))) throw mixed(way, shard, other, timeMicros);
             }

@@ -10,6 +10,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.consensus.LogEntry;
 import org.payledger.consensus.LogMark;
@@ -98,18 +99,22 @@ final class RestorePlannerTest {
     }
 
     /** A new shard has no time until it has heard from another, and remembers no other's order until slots move to it. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void anAddedShardThatWasForcedBeforeItHadATimeSpoilsOnlyTheTimesThatNeedIt(boolean remembersOthers)
-            throws IOException {
-        List<Forcing> known = List.of(new Forcing(remembersOthers ? 1 : 2, FORCED.lineageId(), true));
-        if (!remembersOthers) log(1, FORCED, 1000, List.of(SECONDS.toMicros(995)), known);
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(textBlock = """
+            it remembers another's order,             1, false, 0
+            a later lineage remembers its own,        2, true,  950
+            nobody else has heard of its own,         2, false, 0
+            """)
+    void anAddedShardThatWasForcedAtAnEarlyTimeSpoilsOnlyTheTimesThatNeedIt(String name, int orderOf,
+            boolean hasLaterLineage, long checkpointSeconds) throws IOException {
+        List<Forcing> known = List.of(new Forcing(orderOf, FORCED.lineageId(), true));
+        if (hasLaterLineage) log(1, FORCED, 1000, List.of(SECONDS.toMicros(995)), known);
         archive.shard(1).append(FIRST, 1, List.of(new LogEntry(1, 1, 0, new byte[0])),
                 new Standing(SECONDS.toMicros(990), 0, 0,
                         List.of(new Standing.Growth(2, 0), new Standing.Growth(3, SECONDS.toMicros(900))), 3, List.of(),
                         List.of(), 0, null, null));
         log(2, FORCED, 1000, List.of(1L), known);
-        archive.shard(2).add(FORCED, new Checkpoint.Name(0, 2, 1),
+        archive.shard(2).add(FORCED, new Checkpoint.Name(0, SECONDS.toMicros(checkpointSeconds) + 2, 1),
                 new Checkpoint(LogMark.START, known, -1, null, List.of()));
 
         var planner = new RestorePlanner(archive, Runnable::run, _ -> {});
