@@ -8,6 +8,6 @@
 
 **Fix.** Of two such followers, the one without a problem counts. A node whose certificate has expired hands its shards over, and is not offered any.
 
-**Test.** `StopCheckTest.aNodeWhoseCertificateHasExpiredCanStopThoughAnotherHasRestarted`, for the first. The handover was shown only by a script on real nodes.
+**Test.** `StopCheckTest.aNodeWhoseCertificateHasExpiredCanStopThoughAnotherHasRestarted`, for the first. The handover was shown only by a script on real nodes, in which each shard lacked a replica before the fix.
 
 **Cost.** If every certificate has expired, no node hands over before it stops.
