@@ -12,6 +12,7 @@ import org.payledger.consensus.Arbiter.History;
 import org.payledger.consensus.LogMark;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.server.api.Times;
 import org.payledger.server.objects.BadObject;
 
 /** The latest state of one shard that its archive holds, for a replica that has less. */
@@ -71,6 +72,21 @@ public final class LastState {
             int order = Stretch.BY_RANK.compare(each.stretch(), extent.stretch());
             return order > 0 || each.equals(extent) || (order == 0 && each.stretch().firstIndex() > last.last());
         }).flatMap(each -> Stream.ofNullable(each.damage())).findFirst();
+    }
+
+    /** The same, or that the log's leaders have noted a later end. It blocks. */
+    public Optional<String> lossBeyond() throws IOException {
+        Optional<String> damage = damageBeyond();
+        if (damage.isPresent()) return damage;
+        for (Extent each : all) {
+            if (Stretch.BY_RANK.compare(each.stretch(), extent.stretch()) < 0) continue;
+            long noted = archive.notedReach(each.stretch());
+            if (noted - timeMicros() > RestorePlanner.LAST_UPLOADS_MICROS) {
+                return Optional.of("the log up to " + Times.format(noted) + " is missing from "
+                        + archive.store().describe(archive.folderOf(each.stretch()) + ShardArchive.LOG));
+            }
+        }
+        return Optional.empty();
     }
 
     /** See {@link Claims#haveGivenUp}. It blocks. */

@@ -64,7 +64,7 @@ public final class RestorePlanner {
     private record Survey(List<Extent> extents, long notedMicros) {}
 
     /** As much as the loss of every node may cost. */
-    private static final long LAST_UPLOADS_MICROS = TimeUnit.SECONDS.toMicros(10);
+    static final long LAST_UPLOADS_MICROS = TimeUnit.SECONDS.toMicros(10);
 
     private final ClusterArchive archive;
     private final ClusterArchive.Origin origin;

@@ -92,8 +92,14 @@ public final class CutRoutes {
         long position = VolumeFiles.positionOf(name).orElse(0);
         for (Volume volume : cuts.volumesOf(request.parameter())) {
             if (!volume.era().covers(position)) continue;
-            return offLoop(() -> new Response(200, "application/octet-stream",
-                    volumes.at(volume.location(), volume.shard()).read(name, offset, PART_BYTES)));
+            return offLoop(() -> {
+                VolumeFiles files = volumes.at(volume.location(), volume.shard());
+                if (offset == 0) {
+                    files.mendIfBad(VolumeFiles.Name.of(volume), name,
+                            cuts.directoryOf(request.parameter()).resolve(name + ".draft"));
+                }
+                return new Response(200, "application/octet-stream", files.read(name, offset, PART_BYTES));
+            });
         }
         Path file = cuts.directoryOf(request.parameter()).resolve(name);
         return offLoop(() -> {

@@ -22,6 +22,7 @@ import org.payledger.server.host.Hosts;
 import org.payledger.server.host.ShardHost;
 import org.payledger.server.host.log.Batch;
 import org.payledger.server.routing.BackgroundGateway;
+import org.payledger.server.shipping.Volumes;
 import org.payledger.storage.DurableStore;
 import org.payledger.storage.Storage;
 import org.payledger.storage.files.Disk;
@@ -39,17 +40,20 @@ final class OverruledTransactions {
     private final NodeDirectory directory;
     private final Maps maps;
     private final Hosts hosts;
+    private final Volumes volumes;
     private final BackgroundGateway gateway;
 
     /** Damaged files would fail again, so a replica is tried once by each process. */
     private final Set<Path> failed = new HashSet<>();
 
-    OverruledTransactions(Loop loop, NodeDirectory directory, Maps maps, Hosts hosts, BackgroundGateway gateway) {
+    OverruledTransactions(Loop loop, NodeDirectory directory, Maps maps, Hosts hosts, Volumes volumes,
+            BackgroundGateway gateway) {
         this.gateway = gateway;
         this.loop = loop;
         this.directory = directory;
         this.maps = maps;
         this.hosts = hosts;
+        this.volumes = volumes;
     }
 
     /** Writes the lists that are due, one at a time. */
@@ -78,7 +82,7 @@ final class OverruledTransactions {
             failed.add(old.directory());
             return loop.offload(Loop.Workers.BACKGROUND, () -> rebuild(old, shard));
         }).thenCompose(store -> {
-            var list = new TransactionList(store, shard, new Ids(maps.current().rules()));
+            var list = new TransactionList(store, shard, new Ids(maps.current().rules()), volumes);
             Path file = old.directory().resolve(LIST);
             return loop.offload(Loop.Workers.BACKGROUND, list::floor)
                     .thenCompose(floor -> lastShared(list, floor, store.lastPosition()))

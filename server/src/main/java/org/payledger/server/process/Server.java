@@ -233,10 +233,10 @@ public final class Server implements AutoCloseable {
         TimeRoutes.addTo(routes, node.cluster().gossip()::requireDateMicros);
         auditor.addTo(routes);
         keep(new Chore(loop, "list overruled transactions", Duration.ofSeconds(2),
-                new OverruledTransactions(loop, directory, node.cluster().maps(), node.hosts(),
+                new OverruledTransactions(loop, directory, node.cluster().maps(), node.hosts(), node.volumes(),
                         node.background())::round));
         keep(new Chore(loop, "list what a takeover lacks", Duration.ofSeconds(2),
-                new UnarchivedTransactions(loop, directory, node.cluster().maps(), node.hosts(),
+                new UnarchivedTransactions(loop, directory, node.cluster().maps(), node.hosts(), node.volumes(),
                         node.archiver())::round));
         var cuts = new Cuts(directory.cuts());
         keep(new Chore(loop, "delete finished backups' links", Duration.ofSeconds(1),

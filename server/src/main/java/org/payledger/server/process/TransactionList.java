@@ -3,6 +3,7 @@ package org.payledger.server.process;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -16,10 +17,11 @@ import org.payledger.ledger.shard.state.HotReader;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.server.api.Documents;
 import org.payledger.server.http.Json;
+import org.payledger.server.shipping.Volumes;
 import org.payledger.storage.files.Disk;
 
 /** Writes the end of a journal for an operator, in the feed's format. It blocks. */
-record TransactionList(StoreReader store, int shard, Ids ids) {
+record TransactionList(StoreReader store, int shard, Ids ids, Volumes volumes) {
     /** Up to here the records have left the nodes. */
     long floor() {
         return new Catalogue(store).floor();
@@ -27,7 +29,7 @@ record TransactionList(StoreReader store, int shard, Ids ids) {
 
     /** The last transaction after one position, and up to another. */
     Optional<Recorded> lastBetween(long after, long upTo) {
-        var journal = new HotReader(store);
+        HotReader journal = journal();
         for (long position = upTo; position > after; position--) {
             Recorded recorded = read(journal, position);
             if (!(recorded.cause() instanceof Cause.Seal)) return Optional.of(recorded);
@@ -37,7 +39,7 @@ record TransactionList(StoreReader store, int shard, Ids ids) {
 
     /** The last position up to which no transaction is later than a time. */
     long lastUpTo(long micros) {
-        long least = floor();
+        long least = new Catalogue(store).floorTime() > micros ? 0 : floor();
         for (long most = store.lastPosition(); least < most;) {
             long middle = (least + most + 1) / 2;
             if (lastBetween(least, middle).filter(last -> last.time() > micros).isEmpty()) least = middle;
@@ -48,7 +50,7 @@ record TransactionList(StoreReader store, int shard, Ids ids) {
     }
 
     Path write(long after, Path file) throws IOException {
-        var journal = new HotReader(store);
+        HotReader journal = journal();
         Path draft = file.resolveSibling(file.getFileName() + ".draft");
         try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(draft))) {
             for (long position = after + 1; position <= store.lastPosition(); position++) {
@@ -60,6 +62,18 @@ record TransactionList(StoreReader store, int shard, Ids ids) {
         }
         Disk.sync(draft);
         return Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    private HotReader journal() {
+        var journal = new HotReader(store);
+        journal.supply(position -> {
+            try {
+                return volumes.read(journal.catalogue.volumeOf(position), position);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+        return journal;
     }
 
     private Recorded read(HotReader journal, long position) {

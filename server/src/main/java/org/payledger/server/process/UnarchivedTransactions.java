@@ -17,6 +17,7 @@ import org.payledger.server.config.NodeDirectory;
 import org.payledger.server.host.Hosts;
 import org.payledger.server.host.ShardHost;
 import org.payledger.server.shipping.Archiver;
+import org.payledger.server.shipping.Volumes;
 import org.payledger.storage.StoreView;
 import org.payledger.storage.files.Disk;
 import org.slf4j.Logger;
@@ -32,15 +33,18 @@ final class UnarchivedTransactions {
     private final Path folder;
     private final Maps maps;
     private final Hosts hosts;
+    private final Volumes volumes;
     private final Archiver archiver;
     /** Where each shard's journal ended when it was listed. It grows while a replica replays its log. */
     private final Map<Integer, Long> listed = new ConcurrentHashMap<>();
     private volatile long listedAfterMicros = -1;
 
-    UnarchivedTransactions(Loop loop, NodeDirectory directory, Maps maps, Hosts hosts, Archiver archiver) {
+    UnarchivedTransactions(Loop loop, NodeDirectory directory, Maps maps, Hosts hosts, Volumes volumes,
+            Archiver archiver) {
         this.loop = loop;
         this.maps = maps;
         this.hosts = hosts;
+        this.volumes = volumes;
         this.archiver = archiver;
         folder = directory.data().resolve("taken-over");
     }
@@ -63,7 +67,7 @@ final class UnarchivedTransactions {
         try (view) {
             dropListsOfOtherTakeovers(afterMicros);
             if (listed.getOrDefault(shard, 0L) == view.lastPosition()) return false;
-            var list = new TransactionList(view, shard, new Ids(maps.current().rules()));
+            var list = new TransactionList(view, shard, new Ids(maps.current().rules()), volumes);
             long archived = list.lastUpTo(afterMicros);
             if (archived < view.lastPosition()) {
                 Disk.createDirectories(folder);

@@ -165,13 +165,14 @@ record ArchiveCheck(Loop loop, Maps maps, Volumes volumes, Silence silence) {
         String subject = "The archive of shard " + host.number() + " in " + archive.store().describe("");
         return endOf(archive, host.number()).thenCompose(found -> found
                 .map(end -> needOf(host, end, terms)
-                        .thenApply(need -> findingOf(subject, end, need, present.sinceMicros)))
+                        .thenCompose(need -> loop.offload(Loop.Workers.URGENT,
+                                () -> findingOf(subject, end, need, present.sinceMicros))))
                 .orElse(completedFuture(new Finding(Need.NOTHING, subject + " is empty, as the shard is new"))));
     }
 
-    private static Finding findingOf(String subject, LastState end, Need need, long sinceMicros) {
+    private static Finding findingOf(String subject, LastState end, Need need, long sinceMicros) throws IOException {
         String reach = subject + " reaches " + Times.format(end.timeMicros());
-        Optional<String> damage = end.damageBeyond();
+        Optional<String> damage = end.lossBeyond();
         if (need == Need.NOTHING && damage.isPresent()) {
             return new Finding(Need.FETCH, reach + ", and after that " + damage.get()
                     + ". Put a sound copy in its place and give the command again. " + DO_WITHOUT);

@@ -3,6 +3,7 @@ package org.payledger.server.shipping;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -69,6 +70,8 @@ public final class Archiver implements AutoCloseable {
     private final Peers peers;
     private final Arbitration arbitration;
     private final Map<Integer, Shipper> shippers = new TreeMap<>();
+    /** They outlast a leadership, or none would ever be due while the lead changes often. */
+    private final Map<ShardHost, LogCheck> logChecks = new LinkedHashMap<>();
     private final Map<Integer, Long> shipped = new ConcurrentHashMap<>();
     private final Evictions evictions;
     private final Chore rounds;
@@ -217,13 +220,14 @@ public final class Archiver implements AutoCloseable {
         arbitration.round(current);
         shippers.values()
                 .removeIf(shipper -> !shipper.host.leads() || !shipper.host.equals(hosts.get(shipper.host.number())));
+        logChecks.keySet().retainAll(hosts.all());
         for (ShardHost host : hosts.all()) {
             if (host.leads()) {
                 shippers.computeIfAbsent(host.number(),
                         _ -> new Shipper(host, loop, maps, current, archiving.chunkEvery(),
                                 new Checkpointing(host, loop, network, current, archiving.checkpointEvery()), peers,
-                                new LogCheck(host, loop, current, peers,
-                                        directory.data().resolve("chunk-" + host.number() + ".draft")),
+                                logChecks.computeIfAbsent(host, _ -> new LogCheck(host, loop, current, peers,
+                                        directory.data().resolve("chunk-" + host.number() + ".draft"))),
                                 arbitration, this::show));
             }
         }
@@ -277,6 +281,7 @@ public final class Archiver implements AutoCloseable {
         destination = next;
         overview = next == null ? null : new Overview(loop, next);
         shippers.clear();
+        logChecks.clear();
         shipped.clear();
         probing = false;
         unreachable = null;

@@ -1,6 +1,7 @@
 package org.payledger.server.shipping;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -9,6 +10,7 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.calls.VolumePort;
+import org.payledger.ledger.protocol.Subject;
 import org.payledger.ledger.protocol.Volume;
 import org.payledger.runtime.Loop;
 import org.payledger.server.objects.BadObject;
@@ -60,6 +62,16 @@ public final class Volumes {
 
     VolumeReader reader(Volume volume) {
         return new VolumeReader(at(volume.location(), volume.shard()), volume, cache, false);
+    }
+
+    /** Reads an evicted transaction. It blocks. */
+    public Subject read(Volume volume, long position) throws IOException {
+        try {
+            return reader(volume).read(position);
+        } catch (BadObject e) {
+            met(volume, e);
+            throw e;
+        }
     }
 
     /** Reports an object that a reader has found missing or damaged, for the {@link VolumeChecks}. */

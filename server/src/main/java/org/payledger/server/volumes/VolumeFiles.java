@@ -201,8 +201,28 @@ public record VolumeFiles(ObjectStore store, long ledgerId, int shard, boolean i
         return faults;
     }
 
-    /** The same, from another store. */
+    /** The same, from another folder, or from that one's spares for what is bad in it. */
     public List<BadObject> copy(Name volume, VolumeFiles from, Path scratch) throws IOException {
+        if (!isSpare && !from.isSpare
+                && (copiesAll(volume, from, scratch) || copiesAll(volume, from.spares(), scratch)))
+            return List.of();
+        return copyOnly(volume, from, scratch);
+    }
+
+    /** Mends a volume from its spares if one of its objects, which it reads, is bad. */
+    public void mendIfBad(Name volume, String object, Path scratch) throws IOException {
+        if (!faultsOf(volume, piece -> piece.name().equals(object)).isEmpty()) copiesAll(volume, spares(), scratch);
+    }
+
+    private boolean copiesAll(Name volume, VolumeFiles from, Path scratch) throws IOException {
+        try {
+            return copyOnly(volume, from, scratch).isEmpty();
+        } catch (BadObject _) {
+            return false;
+        }
+    }
+
+    private List<BadObject> copyOnly(Name volume, VolumeFiles from, Path scratch) throws IOException {
         return copy(volume, (name, _) -> from.read(name), from::describe, scratch);
     }
 

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.server.archive.Checkpoint;
 import org.payledger.server.archive.ClusterArchive;
+import org.payledger.server.shipping.CopyRequest;
 import org.payledger.testkit.KnownIssue;
 
 /** Damage to the archive is found while the nodes can still make up for it. */
@@ -175,6 +176,59 @@ final class ArchiveRepairTest {
                 .forEach(archive.store.objects::remove);
 
         assertThat(archive.planner().latest().missing()).get().asString().contains("the ledger ran until at least");
+    }
+
+    @Test
+    void soDoesAnOrderToForceAQuorum() throws IOException {
+        archive.depositAndShip();
+        archive.script.kill(2);
+        List<String> kept = archive.store.namesWith("/log/");
+        archive.deposit();
+        archive.script.runFor(90);
+        archive.script.kill(0, 1);
+        var whole = new TreeMap<>(archive.store.objects);
+        archive.store.namesWith("/log/").stream().filter(chunk -> !kept.contains(chunk))
+                .forEach(archive.store.objects::remove);
+        archive.script.start(2);
+
+        CopyRequest.Answer answer = archive.ask(2, 0);
+
+        assertThat(answer.stage()).isEqualTo(CopyRequest.Stage.FAILED);
+        assertThat(answer.news().toString()).contains("is missing");
+        archive.store.objects.putAll(whole);
+        assertThat(archive.ask(2, 0).stage()).isEqualTo(CopyRequest.Stage.DONE);
+        archive.script.forceWithMap(2, 0);
+        assertThat(archive.script.balance("ann")).isEqualTo(2);
+    }
+
+    @Test
+    void aBadChunkIsWrittenAgainThoughNoLeaderLastsAMinute() throws IOException {
+        archive.depositAndShip();
+        long time = archive.depositAndShip();
+        String chunk = archive.store.namesWith("/log/").getLast();
+        archive.depositAndShip();
+        spoil(archive.store, chunk, true);
+        for (int turn = 0; turn < 5; turn++) {
+            archive.cluster.isolate(archive.cluster.leadersOf(0).getFirst());
+            archive.script.runFor(5);
+            archive.cluster.simulation.network().heal();
+            archive.script.runFor(35);
+        }
+        assertThat(archive.balanceAt(time)).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".piece", ".volume"})
+    void aMoveOfTheArchiveTakesTheSpareOfABadObject(String kind) {
+        evict();
+        String object = archive.store.namesWith(kind).getFirst();
+        spoil(archive.store, object, false);
+        var moved = new SimulatedStore(() -> 0);
+        archive.bucket.apart.put("s3://moved", _ -> moved);
+        archive.setArchive(0, "s3://moved");
+        archive.script.runFor(40);
+        assertThat(moved.objects).containsKey(object);
+        assertThat(archive.problems()).isEmpty();
     }
 
     /** It is then byte for byte the archive of a cluster that died at that time. */
