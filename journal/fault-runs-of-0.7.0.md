@@ -4,7 +4,7 @@
 
 `payledger chaos` had not passed since 0.6.0. [Three runs on four cores](bugs/one-fault-outlasts-the-next.md) failed the check that nine payments in ten are answered within 3 s, for no known reason.
 
-## The runs
+## The runs on ten cores
 
 The clients and all nodes shared ten cores of a machine whose other 22 were overloaded. The test's limits, timing and load were unchanged, and a fault begins without waiting for new copies to be compared.
 **Every check of money and answers that ran passed.**
@@ -19,9 +19,26 @@ The clients and all nodes shared ten cores of a machine whose other 22 were over
 | `--seed 2034650786` | With all three | **Failed**, with 5,888 of 8,541 in time in `archive-down`. `long-outage` and `greedy-readers` passed |
 | `--evict --seed 10000731905` | With all three | **Passed.** The last growth took 97 of its 120 s, and the longest wait beside greedy readers was 3.0 s |
 
-A run takes 17 to 20 minutes there. The three new seeds of each kind were not run.
+A run takes 17 to 20 minutes there.
 
-## The cause
+## The release's runs
+
+The clients and nodes then had sixteen cores to themselves, which were 60 to 85% busy when we looked. The machine's other sixteen were overloaded. The test was unchanged, and each new seed is the one that it drew.
+These are all the runs, in order. **Each passed at the first try.**
+
+| Options | Seed | Code | Payments answered | Longest wait, s |
+|---|---|---|---|---|
+| The defaults | 71640144741 | 19aede19 | 607,402 | 19.4 |
+| `--evict` | 70913952785 | 19aede19 | 546,077 | 35.9 |
+| `--seed` | 2034650786 | 19aede19 | 594,586 | 20.8 |
+| The defaults | 71177729473 | 19aede19 | 679,641 | 22.5 |
+| `--evict` | 71220947513 | 19aede19 | 671,904 | 20.8 |
+| The defaults | 71692434518 | 9d447c87 | 587,284 | 16.7 |
+| `--evict` | 71346300143 | 9d447c87 | 605,928 | 26.8 |
+
+More cores made the difference, and no fix did. Seed 71453251359, which failed on ten cores, was not run again.
+
+## The cause of the failures on ten cores
 
 Each timed fault that failed began within two seconds of the recovery from one that had stopped every shard, for about 10 to 16 s. The load is about 4,200 requests a second. Three nodes that had just started answered 4,000 to 8,500 with the cores 95% busy,
 so new payments stood in the clients' queue behind the backlog. Faults that came close together added up to a wait of 63 s. The optimizing compilers took a quarter to a third of the cores, and the loops waited for a core twice as long as they ran.
