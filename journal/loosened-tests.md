@@ -748,3 +748,6 @@ The developer who explained the last [failing seeds](seeds-of-0.7.0.md), a model
 | A seed that ends in a restore accepts any stall once the cluster is given up | That had already gone. Only the loss of every machine, or a listed stranding, ends a run early | |
 
 One story was itself wrong. Bare shards paid the key of each notice that had got 202, and a notice that names a hold has none. That crashed 20 of 722 seeds from 92000000000 on. It now passes those over.
+
+One demand could not be met. In seed 92001001816 the archive was first set after the orders had parted, and the judge still demanded that it hold the time before them which the stranded ledger names.
+It may now lack a time that is earlier than the first one it ever held. The stranded ledger's answers and journals are checked as before, and such a seed does not count as a restore.

@@ -57,3 +57,9 @@ Each was replayed on its own commit, and then with only its fix laid over that.
 |---|---|---|
 | 91001002049 | [A waiting order missed a survivor that had come back](bugs/waiting-order-misses-a-returned-survivor.md). The seed only stalled, but the same mistake can lose a payment | It failed, and passes |
 | 91004000139, 91004001208 | [A restore mixed two histories](bugs/restore-mixes-two-histories.md), around a new shard that had no time yet | They failed, and pass |
+
+## The release's seeds on c9da0d51
+
+| Seed | Cause | Replayed |
+|---|---|---|
+| 92001001816 | [The judge was wrong](loosened-tests.md#what-was-made-strict-again). Orders parted with no archive, which is a listed limit, and the judge demanded a time from before the archive was set | It failed, and passes |

@@ -54,6 +54,8 @@ final class Archives {
     private final Map<Integer, RestorePoint> restorable = new TreeMap<>();
     /** How many had been forced when it first held a time, or -1. */
     private int forcingsWhenRestorable = -1;
+    /** The earliest time that it held then. */
+    private long firstHeldMicros;
     private boolean isCalm;
     private boolean hasRelented;
 
@@ -187,7 +189,10 @@ final class Archives {
                 ? null
                 : plannerIfRestorable();
         if (planner == null) return;
-        if (forcingsWhenRestorable < 0) forcingsWhenRestorable = forcings;
+        if (forcingsWhenRestorable < 0) {
+            forcingsWhenRestorable = forcings;
+            firstHeldMicros = planner.spans().getFirst().fromMicros();
+        }
         try {
             restorable.put(forcings, planner.newest().point());
         } catch (IOException _) {
@@ -200,7 +205,7 @@ final class Archives {
                 .mapToLong(span -> Math.min(limitMicros, span.untilMicros())).max();
     }
 
-    /** Returns false if the restored ledger was stranded, and damage has taken the time that it names. */
+    /** Returns false if the restored ledger was stranded, and the archive lacks the time that it names. */
     private boolean restoreAsOf(RestorePlanner planner, long timeMicros, boolean isOfFinalHistory, Backups backups,
             History history, Consumer<String> log) throws IOException {
         long beganNanos = moments.stream().filter(moment -> moment.timeMicros <= timeMicros).mapToLong(Moment::nanos)
@@ -211,8 +216,8 @@ final class Archives {
                 history, log);
         if (earlier.isEmpty()) return true;
         OptionalLong held = latestIn(planner, earlier.getAsLong());
-        Aftermath.require(held.isPresent() || bucket.wasDamaged("/shard-"),
-                "the archive holds the time that a stranded restore names");
+        Aftermath.require(held.isPresent() || bucket.wasDamaged("/shard-") || earlier.getAsLong() < firstHeldMicros,
+                "the archive holds the time that a stranded restore names, unless it began after that");
         return held.isPresent() && restoreAsOf(planner, held.getAsLong(), false, backups, history, log);
     }
 
