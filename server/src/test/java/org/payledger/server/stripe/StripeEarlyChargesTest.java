@@ -115,15 +115,17 @@ class StripeEarlyChargesTest extends StripeScript {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aCorrectionCountsThoughTheLabelHasSinceBeenRemoved(boolean intentKeepsTheFirst) {
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void aCorrectionCountsThoughTheLabelHasSinceBeenRemoved(boolean intentKeepsTheFirst, boolean repeats) {
         Sale sale = rig.sale("wrong", 500).pay();
         if (!intentKeepsTheFirst) sale.intent.setMetadata(Map.of());
         sale.relabel(Map.of("payledger_key", LATE)).relabel(Map.of());
         var events = rig.account.take();
         rig.send(events);
-        rig.send(events.reversed());
-        rig.thin("charge.updated", sale.charge.getId());
+        if (repeats) {
+            rig.send(events.reversed());
+            rig.thin("charge.updated", sale.charge.getId());
+        }
         expectOnlyTheLateKeyToBeConfirmed();
     }
 

@@ -57,6 +57,13 @@ class StripeLimitsTest extends StripeScript {
         expect("succeeded 4000");
     }
 
+    @Test
+    void norIsItIfOnlyTheRefundsCreationsAndTheFailureCome() {
+        refundTwiceBesideALateRelease();
+        pushOnly("refund.created", "refund.failed");
+        expect("succeeded 4000", "unmatched");
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aRefundThatNothingTellsFromTheReleaseMovesNothingAndIsListedUntilThatIsDecided(boolean isRelease) {

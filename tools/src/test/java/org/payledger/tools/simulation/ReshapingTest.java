@@ -125,6 +125,8 @@ final class ReshapingTest {
             loseTheFoundersWhileTheyWait(script);
             script.runFor(30);
             assertThat(script.cluster.leadersOf(1)).as("its leaders").isNotEmpty();
+            script.awaitWell();
+            assertThat(script.cluster.map().member(2).state()).isEqualTo(State.REMOVED);
         }
     }
 
