@@ -21,4 +21,5 @@ All six were in one build, and none was kept. Each made its limit's test pass, e
 |---|---|---|
 | Healing lists a false gap beyond 100,000 dropped events | Ask the ledger whether it has the fact | The event names only a key that has expired, and a refund's id in the ledger's own format may be another payment's too. A wrong match would hide a true gap |
 | | Keep a count and a sum of hashes for each hour in place of the events | Sweeps cut their windows differently, and the list need not date its events. It would need aligned windows, and so more requests |
+| A partial win that 0.6.0 took for a whole one stays so | Reread each old converted win at the upgrade | The ledger and the charge's file kept the win and not its transactions, so each would need a look-up at Stripe. Even then, nothing tells a part that was kept from a worse rate |
 | Two edits of one second swap a label, and come in reverse | Remember which label an edit that changed nothing had replaced | It would tell most such pairs apart, but not beside a repeated event. Three fixes of these rules have each brought a new bug, and both moves are listed |

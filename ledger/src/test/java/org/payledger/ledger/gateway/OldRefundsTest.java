@@ -53,6 +53,14 @@ final class OldRefundsTest {
     }
 
     @Test
+    @KnownIssue(symptom = "the balance.*but was: 400L")
+    void aRefundThatWasRecordedUnderBothIdsIsPutRightWithNoEvent() {
+        upgradeAfter("ask id=own amount=300; ask id=re_1 amount=300;" + LABELLED);
+        ledger.sweepAfter(0);
+        assertThat(ledger.balance("shop")).as("the balance").isEqualTo(700);
+    }
+
+    @Test
     void aRequestThatMayBeTheReleaseIsListedUntilItIsReported() {
         Recorded payment = upgradeAfter(PARTIAL + "; ask id=re_1 amount=400");
         ledger.sweepAfter(0);

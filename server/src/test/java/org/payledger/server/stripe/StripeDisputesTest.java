@@ -21,6 +21,7 @@ import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Notice;
 import org.payledger.server.api.Notification;
+import org.payledger.testkit.KnownIssue;
 
 /** A dispute counts for what Stripe has withdrawn and not given back. */
 class StripeDisputesTest extends StripeScript {
@@ -90,7 +91,26 @@ class StripeDisputesTest extends StripeScript {
     }
 
     @Test
+    @KnownIssue(symptom = "succeeded 9778")
+    void aWholeWinAtAWorseRateThatIsNotStatedIsWhole() {
+        closeInEuros("won", 8_800, null);
+        expect("succeeded 10000");
+    }
+
+    @Test
     void movementsThatWereOnceReadAsAWholeWinStayOne() {
+        readASmallerReturnAsAWholeWin();
+        expect("succeeded 10000");
+    }
+
+    @Test
+    @KnownIssue(symptom = "corrected or listed")
+    void aPartialWinThatWasOnceReadAsWholeIsCorrectedOrListed() {
+        readASmallerReturnAsAWholeWin();
+        assertThat(rig.node.balance("k") < 10_000 || !rig.exceptions().isEmpty()).as("corrected or listed").isTrue();
+    }
+
+    private void readASmallerReturnAsAWholeWin() {
         Sale sale = sale().pay();
         Dispute dispute = sale.inquire(10_000);
         book(dispute, "-9000x");
@@ -101,7 +121,6 @@ class StripeDisputesTest extends StripeScript {
         dispute.getBalanceTransactions().getLast().setAmount(8_800L);
         sale.step(dispute, "funds_reinstated", "won");
         rig.push();
-        expect("succeeded 10000");
     }
 
     @ParameterizedTest

@@ -129,6 +129,28 @@ class StripeFetchedDisputesTest extends StripeScript {
         assertThat(rig.node.get("/v1/payments/" + id).json().at("/disputes/0/status").asString()).isNotEqualTo("won");
     }
 
+    @Test
+    void theJournalHearsOfMovementsThatAreListedOnlyAfterTheWin() {
+        Sale sale = sale().pay();
+        Dispute dispute = sale.inquire(3_000);
+        sale.step(dispute, "updated", "needs_response");
+        sale.close(dispute, "won", 0);
+        rig.push();
+        int before = timeline();
+        sale.withdraw(dispute, "won");
+        rig.account.take();
+        sale.close(dispute, "won", 3_000);
+        List<Event> last = List.of(rig.account.take().getLast());
+        rig.send(last);
+        rig.send(last);
+        assertThat(timeline()).isEqualTo(before + 1);
+        expect("succeeded 10000");
+    }
+
+    private int timeline() {
+        return rig.node.get("/v1/payments/" + id + "/timeline").json().required("data").size();
+    }
+
     private Dispute winAndOpenAgain(Sale sale, boolean thin) {
         rig.push();
         Dispute dispute = sale.withdraw(sale.inquire(3_000), "needs_response");

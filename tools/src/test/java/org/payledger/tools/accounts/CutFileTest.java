@@ -12,10 +12,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.client.model.NewAccount;
+import org.payledger.testkit.KnownIssue;
 import org.payledger.tools.cli.CommandFailure;
 import org.payledger.tools.csv.Conventions;
 
@@ -37,6 +39,13 @@ class CutFileTest {
 
     private List<NewAccount> read(String text) throws IOException {
         return read(text.replace('/', '\n').getBytes(UTF_8), isMajor(text));
+    }
+
+    @Test
+    @KnownIssue(symptom = "Expecting code to raise a throwable")
+    void aFileThatWasCutBetweenRowsIsRefused() {
+        String whole = "id,kind,currency/a,customer,USD/b,customer,USD/";
+        assertThatThrownBy(() -> read(whole.substring(0, whole.indexOf("b,")))).isInstanceOf(CommandFailure.class);
     }
 
     private static boolean isMajor(String text) {

@@ -382,7 +382,14 @@ final class PaymentDraft {
         }
         int first = shared(known.attempt());
         Dispute next = known.join(Dispute.of(first, fact, reinstated, time, report), version5 && first != NO_CHARGE);
+        // Reconciling needs their count, though a withdrawal and its return leave a won dispute as it was.
+        visible |= version7 && next.furthest().type() == Fact.Type.DISPUTE_WON
+                && movementsOf(next) > movementsOf(known);
         put(version7 ? next.under(andThisAttempt(known.attempts()), known.furthest().amount() != fact.amount()) : next);
+    }
+
+    private static int movementsOf(Dispute dispute) {
+        return dispute.latest() == null ? 0 : dispute.latest().movements();
     }
 
     /** The attempt of a part that was reported under another before. Without a charge it always counts. */
