@@ -157,6 +157,25 @@ class StripeEarlyChargesTest extends StripeScript {
     }
 
     @Test
+    @KnownIssue(symptom = "the payment.*failed 0")
+    void aPaymentThatIsMadeWhileItsChargeLeavesGetsThatBack() {
+        Sale sale = rig.sale(LATE, 500).pay();
+        rig.push();
+        // The edit's event shows a refund that nothing has described, and its look-up comes in the middle of the move.
+        sale.refund(100);
+        rig.account.take();
+        rig.answers = query -> {
+            if (query.path().equals("/v1/refunds")) rig.payByCard(LATE, 500);
+            return rig.account.answer(query);
+        };
+        for (String key : List.of("wrong", LATE)) {
+            sale.relabel(Map.of("payledger_key", key));
+            rig.push();
+        }
+        assertThat(rig.state(LATE)).as("the payment").isEqualTo("succeeded 400");
+    }
+
+    @Test
     void aFetchThatWasOvertakenDoesNotUndoACorrection() {
         Sale sale = rig.sale("wrong", 500).pay();
         String stale = sale.charge.toJson();

@@ -126,10 +126,13 @@ record Judge(Period period) {
                 : "the ledger has no such reversal in the period, or a row is repeated");
     }
 
-    /** Whatever was booked before the period had been heard of soon after its start. */
+    /**
+     * Only for a dispute that began in the period. Of an older one, the ledger need not have recorded how many movements
+     * came before, since a withdrawal of what it already holds is no fact.
+     */
     private boolean lacksMovements(Story story) {
-        return story.part == Part.DISPUTE && story.rows.size() < story.movementsBefore(period.to())
-                - story.movementsBefore(period.from() + period.lateness());
+        return story.part == Part.DISPUTE && story.before(Step::first, period.from() + period.lateness()) == 0
+                && story.rows.size() < story.movementsBefore(period.to());
     }
 
     private Verdict bestReading(Story story, History history) {

@@ -87,6 +87,15 @@ class JudgeDisputesTest {
     }
 
     @Test
+    void aWithdrawalThatNoFactCountedMayLieInAnEarlierPeriod() {
+        List<Clue> heard = List.of(OLD, charged(2, 2), disputeIs(News.DISPUTE_OPENED, 300, 0, 0, 300, 120),
+                disputeIs(News.DISPUTE_WON, 300, 0, 2, -300, 250));
+        assertThat(judge(AFTER, heard, dispute(300))).isEmpty();
+        assertThat(judge(BOTH, heard, dispute(-300), dispute(300))).isEmpty();
+        assertThat(judge(BOTH, heard)).isEqualTo("dispute missing in report");
+    }
+
+    @Test
     void aLoweredDisputeNeedsARowOfItsLastAmount() {
         List<Clue> heard = List.of(OLD, charged(2, 2), disputeIs(News.DISPUTE_OPENED, 300, 0, 0, 300, 120),
                 disputeIs(News.DISPUTE_LOST, 200, 0, 1, -100, 130));
