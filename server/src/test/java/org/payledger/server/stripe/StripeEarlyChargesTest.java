@@ -14,6 +14,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.ledger.model.Metadata;
+import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Split;
 import org.payledger.testkit.KnownIssue;
 
 /** A charge's events come before the payment whose key it names. */
@@ -164,8 +167,10 @@ class StripeEarlyChargesTest extends StripeScript {
         // The edit's event shows a refund that nothing has described, and its look-up comes in the middle of the move.
         sale.refund(100);
         rig.account.take();
+        rig.node.post("/v1/accounts", "{'id':'late','kind':'merchant','currency':'USD'}");
+        var order = new Order.Sale(List.of(new Split(LATE, 500, 0)), false, "stripe", null, "USD", Metadata.NONE);
         rig.answers = query -> {
-            if (query.path().equals("/v1/refunds")) rig.payByCard(LATE, 500);
+            if (query.path().equals("/v1/refunds")) rig.background.call(gateway -> gateway.submit(LATE, order)).join();
             return rig.account.answer(query);
         };
         for (String key : List.of("wrong", LATE)) {
