@@ -13,4 +13,9 @@ An acknowledged notification and a refusal were gone. If the survivor's history 
 
 **Cost.** An order reads one more chunk. To prefer the archive in that case, the operator must move the replica's files aside, as the command says.
 
-**What is left.** If the archive has no sound chunk with that entry, only the journals are compared, as before.
+**After a move.** A second tester, a model, moved the archive after the disks' snapshot, so that the present one began after that entry. The replica was replaced again. The archives that the map names, and its former one, are now
+asked too, for 10 s at most. If none has the entry, `--prefer replica` is refused, and the message gives both ways on. The tests are `soItIsIfOnlyTheFormerArchiveShowsThat` and
+`aPreferredReplicaIsNotReplacedIfNoArchiveCanBeComparedWithIt`, which failed first.
+
+**What is left.** If no archive has the entry and no preference is given, only the journals are compared, so what made no transaction is lost
+(`theOperatorIsAskedThoughNoArchiveCanBeComparedWithTheReplica`, whose simulated replica may be refused for its journal instead). Such a replica looks like any that has been away since before the archive's log begins. Asking in all those cases, or keeping the replica's files, was not tried.

@@ -122,16 +122,9 @@ public final class LastState {
         return archive.entryAt(extent, termStart.index()).filter(entry -> entry.hash() != termStart.hash()).isPresent();
     }
 
-    /** Whether it is in a mark's lineage, and is known to have another entry in that place. It blocks. */
-    public boolean contradicts(LogMark committed) throws IOException {
-        // The checkpoints of early releases have no hash.
-        if (committed.hash() == 0 || !extent.stretch().isInLineageOf(committed)) return false;
-        for (Extent each : all) {
-            if (each.stretch().isInLineageOf(committed) && archive.entryAt(each, committed.index())
-                    .filter(entry -> entry.hash() != committed.hash()).isPresent())
-                return true;
-        }
-        return false;
+    /** See {@link ShardArchive#agreesWith}. */
+    public Optional<Boolean> agreesWith(LogMark committed) throws IOException {
+        return archive.agreesWith(committed, all);
     }
 
     private LogMark markOf(long term, long index, long hash) {

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.payledger.consensus.LogEntry;
+import org.payledger.consensus.LogMark;
 import org.payledger.server.objects.BadObject;
 import org.payledger.server.objects.ObjectStore;
 import org.payledger.storage.lsm.CheckpointFiles;
@@ -132,6 +133,15 @@ public record ShardArchive(ClusterArchive cluster, int shard) {
     List<LogEntry> entries(Stretch stretch, long first) throws IOException {
         String name = chunkName(stretch, first);
         return open(name, first, store().read(name)).entries(store(), name);
+    }
+
+    /** Whether the log of a mark's lineage has the mark's entry, and no other in its place. Empty if no sound chunk shows that. */
+    public Optional<Boolean> agreesWith(LogMark mark, List<Extent> surveyed) throws IOException {
+        List<LogEntry> found = new ArrayList<>();
+        for (Extent extent : surveyed) {
+            if (extent.stretch().isInLineageOf(mark)) entryAt(extent, mark.index()).ifPresent(found::add);
+        }
+        return found.stream().map(entry -> entry.hash() == mark.hash()).reduce(Boolean::logicalAnd);
     }
 
     /** Empty if no sound chunk of the stretch holds it. */

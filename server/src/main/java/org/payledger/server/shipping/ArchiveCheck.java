@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.AppliedLog;
 import org.payledger.consensus.AppliedLog.Relation;
@@ -22,6 +23,7 @@ import org.payledger.server.archive.ClusterArchive;
 import org.payledger.server.archive.Extent;
 import org.payledger.server.archive.LastState;
 import org.payledger.server.archive.LastState.Age;
+import org.payledger.server.archive.ShardArchive;
 import org.payledger.server.cluster.Chore;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Maps;
@@ -65,6 +67,7 @@ record ArchiveCheck(Loop loop, Maps maps, Volumes volumes, Silence silence) {
     private static final String LATER_MAP = "Give a later one with --map, or restore the cluster";
     private static final int ATTEMPTS = 3;
     private static final long PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long EARLIER_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     /** A failure as a sentence for the operator, with no full stop. */
     static String refusal(int shard, Throwable failure) {
@@ -208,7 +211,7 @@ record ArchiveCheck(Loop loop, Maps maps, Volumes volumes, Silence silence) {
         CompletableFuture<Relation> compared = log.relationTo(state.end())
                 .thenCompose(relation -> (switch (relation) {
                     case HOLDS -> lacks(host, state);
-                    case LACKS -> hasLeft(log, state);
+                    case LACKS -> hasLeft(host, state, terms);
                     default -> completedFuture(false);
                 }).thenApply(differs -> differs ? Relation.DIFFERS : relation));
         return compared.thenCompose(relation -> log.endIfForced().thenApplyAsync(forced -> {
@@ -226,11 +229,37 @@ record ArchiveCheck(Loop loop, Maps maps, Volumes volumes, Silence silence) {
         }, loop));
     }
 
-    /** Whether a replica that has less than a state has committed something else. */
-    private CompletableFuture<Boolean> hasLeft(AppliedLog log, LastState state) {
-        return log.lastCommitted().thenComposeAsync(own -> own.isEmpty()
-                ? completedFuture(false)
-                : loop.offload(Loop.Workers.URGENT, () -> state.contradicts(own.get())), loop);
+    /** Whether a replica that has less than a state has committed something else. A preferred one is never replaced on a guess. */
+    private CompletableFuture<Boolean> hasLeft(ShardHost host, LastState state, ArchiveTerms terms) {
+        return host.replica().appliedLog().lastCommitted().thenComposeAsync(last -> {
+            // The checkpoints of early releases have no hash.
+            LogMark own = last.filter(mark -> mark.index() > 0 && mark.hash() != 0
+                    && mark.history().equals(state.end().history())).orElse(null);
+            if (own == null) return completedFuture(false);
+            return loop.offload(Loop.Workers.URGENT, () -> state.agreesWith(own))
+                    .thenCompose(agrees -> agrees.isPresent() ? completedFuture(agrees) : earlierAgree(host, own))
+                    .thenApply(agrees -> {
+                        if (agrees.isPresent() || terms.preference() != Preference.REPLICA) return !agrees.orElse(true);
+                        throw new Unavailable("it lacks the log that would show whether it goes on from the replica."
+                                + " If that is only behind, give the command without `--prefer replica`", false);
+                    });
+        }, loop);
+    }
+
+    /** Asks the archives that the map knows of, since the replica may be from before a move. They may be gone, or hang. */
+    private CompletableFuture<Optional<Boolean>> earlierAgree(ShardHost host, LogMark own) {
+        ArchiveSettings settings = maps.current().archive();
+        if (settings == null) return completedFuture(Optional.empty());
+        return loop.offload(Loop.Workers.URGENT, () -> {
+            for (String location : Stream.of(settings.location(), settings.former()).filter(Objects::nonNull)
+                    .toList()) {
+                ShardArchive shard = at(location).shard(host.number());
+                Optional<Boolean> agrees = shard.agreesWith(own, shard.survey());
+                if (agrees.isPresent()) return agrees;
+            }
+            return Optional.<Boolean>empty();
+        }).exceptionally(_ -> Optional.empty())
+                .applyToEither(loop.after(EARLIER_NANOS).thenApply(_ -> Optional.empty()), agrees -> agrees);
     }
 
     private static IOException fault(ClusterArchive archive, String what) {

@@ -98,21 +98,7 @@ final class RolledBackDisksTest extends ArchivedShard {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void theOperatorChoosesThoughTheArchivesHistoryIsTheLongerOne(boolean hasTransaction) throws IOException {
-        var copies = cluster.ids().stream().map(id -> cluster.machine(id).disk().snapshot()).toList();
-        for (int left = 200; left > 0; left--)
-            archive.deposit();
-        archive.depositAndShip();
-        for (int id : cluster.ids()) {
-            Machine machine = cluster.machine(id);
-            machine.losePower();
-            machine.disk().restore(copies.get(id));
-            cluster.invariants.excuseLoss(id);
-            archive.bucket.failing.put(id, 1.0);
-            new Waiver(NodeProcess.directoryOn(machine.disk())).give(machine.wallMicros());
-        }
-        cluster.invariants.forgetStates(0, 0);
-        script.start(0, 1, 2);
-        script.awaitWell();
+        serveFromOldDisks(() -> {});
         if (hasTransaction) archive.deposit();
         archive.bucket.failing.clear();
         script.runFor(20);
@@ -124,6 +110,75 @@ final class RolledBackDisksTest extends ArchivedShard {
         script.forceWithMap(0, 0);
 
         assertThat(archive.balanceAfterADeposit()).isEqualTo(hasTransaction ? 3 : 2);
+    }
+
+    @Test
+    void soItIsIfOnlyTheFormerArchiveShowsThat() throws IOException {
+        serveFromDisksThatMissedAMove();
+
+        assertThat(archive.ask(0, 0).stage()).isEqualTo(CopyRequest.Stage.UNDECIDED);
+        script.terms = new ArchiveTerms(null, ArchiveTerms.Preference.REPLICA);
+        assertThat(archive.ask(0, 0).stage()).isEqualTo(CopyRequest.Stage.DONE);
+        script.forceWithMap(0, 0);
+        assertThat(script.balance("ann")).isOne();
+    }
+
+    @Test
+    void aPreferredReplicaIsNotReplacedIfNoArchiveCanBeComparedWithIt() throws IOException {
+        serveFromDisksThatMissedAMove();
+        archive.store.namesWith("/log/").forEach(archive.store.objects::remove);
+
+        script.terms = new ArchiveTerms(null, ArchiveTerms.Preference.REPLICA);
+        CopyRequest.Answer answer = archive.ask(0, 0);
+
+        assertThat(answer.stage()).isEqualTo(CopyRequest.Stage.FAILED);
+        assertThat(answer.news().getLast()).contains("only behind", "--archive none");
+        script.terms = ArchiveTerms.WITHOUT;
+        script.forceWithMap(0, 0);
+        assertThat(script.balance("ann")).isOne();
+    }
+
+    /** It looks like any replica that has been away since before the archive's log begins. */
+    @Test
+    @KnownIssue(symptom = "the answer.*expected: UNDECIDED but was: (DONE|FAILED)")
+    void theOperatorIsAskedThoughNoArchiveCanBeComparedWithTheReplica() throws IOException {
+        serveFromDisksThatMissedAMove();
+        archive.store.namesWith("/log/").forEach(archive.store.objects::remove);
+
+        assertThat(archive.ask(0, 0).stage()).as("the answer").isEqualTo(CopyRequest.Stage.UNDECIDED);
+    }
+
+    private void serveFromDisksThatMissedAMove() throws IOException {
+        var moved = new SimulatedStore(() -> 0);
+        archive.bucket.apart.put(MOVED, _ -> moved);
+        serveFromOldDisks(() -> {
+            archive.takeCheckpoints();
+            archive.setArchive(0, MOVED);
+            script.runFor(20);
+        });
+        script.kill(1, 2);
+        script.runFor(5);
+        archive.bucket.failing.clear();
+    }
+
+    /** @param last ends the history that the disks then lack */
+    private void serveFromOldDisks(Runnable last) throws IOException {
+        var copies = cluster.ids().stream().map(id -> cluster.machine(id).disk().snapshot()).toList();
+        for (int left = 200; left > 0; left--)
+            archive.deposit();
+        archive.depositAndShip();
+        last.run();
+        for (int id : cluster.ids()) {
+            Machine machine = cluster.machine(id);
+            machine.losePower();
+            machine.disk().restore(copies.get(id));
+            cluster.invariants.excuseLoss(id);
+            archive.bucket.failing.put(id, 1.0);
+            new Waiver(NodeProcess.directoryOn(machine.disk())).give(machine.wallMicros());
+        }
+        cluster.invariants.forgetStates(0, 0);
+        script.start(0, 1, 2);
+        script.awaitWell();
     }
 
     private static void forgeAnEntry(ArchiveScript of) throws IOException {
