@@ -18,4 +18,7 @@ asked too, for 10 s at most. If none has the entry, `--prefer replica` is refuse
 `aPreferredReplicaIsNotReplacedIfNoArchiveCanBeComparedWithIt`, which failed first.
 
 **What is left.** If no archive has the entry and no preference is given, only the journals are compared, so what made no transaction is lost
-(`theOperatorIsAskedThoughNoArchiveCanBeComparedWithTheReplica`, whose simulated replica may be refused for its journal instead). Such a replica looks like any that has been away since before the archive's log begins. Asking in all those cases, or keeping the replica's files, was not tried.
+(`theOperatorIsAskedThoughNoArchiveCanBeComparedWithTheReplica`, whose simulated replica may be refused for its journal instead). Such a replica looks like any that has been away since before the archive's log begins.
+
+We tried asking the operator in all those cases. The pinned test then passed, and so did the scripted tests of orders. It was not kept. Every survivor that had merely been away for long would need `--prefer archive`, and the simulation's operator,
+by its code, answers "replica" for such a one. There was no time left to change that and run the seeds. Setting the replica's files aside before the fetch was not tried.

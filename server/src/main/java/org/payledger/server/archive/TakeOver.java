@@ -115,7 +115,7 @@ public final class TakeOver implements AutoCloseable {
     private static Optional<Successor> latestIn(ClusterArchive archive) throws IOException {
         List<Successor> all = new ArrayList<>();
         for (String cluster : Claims.in(archive).successors())
-            all.add(FORMAT.read(archive.store(), Claims.objectOf(archive, Claims.ofTakeOver(cluster))));
+            all.add(claimOf(cluster, archive));
         return all.stream().max(Comparator.comparingInt(Successor::number));
     }
 
@@ -218,14 +218,14 @@ public final class TakeOver implements AutoCloseable {
     public static List<Place> successorsOf(ClusterArchive archive) throws IOException {
         List<Place> found = new ArrayList<>();
         for (String cluster : Claims.in(archive).successors()) {
-            String location = archiveOf(cluster, archive);
+            String location = claimOf(cluster, archive).archive;
             if (location != null) found.add(new Place(new Location(location), cluster));
         }
         return found;
     }
 
-    private static @Nullable String archiveOf(String successor, ClusterArchive claimed) throws IOException {
-        return FORMAT.read(claimed.store(), Claims.objectOf(claimed, Claims.ofTakeOver(successor))).archive;
+    private static Successor claimOf(String successor, ClusterArchive claimed) throws IOException {
+        return FORMAT.read(claimed.store(), Claims.objectOf(claimed, Claims.ofTakeOver(successor)));
     }
 
     @Override
@@ -243,7 +243,7 @@ public final class TakeOver implements AutoCloseable {
             claimants.computeIfAbsent(place.cluster, _ -> new ArrayList<>()).add(cluster);
             if (successors.contains(cluster)) continue;
             successors.add(cluster);
-            String location = archiveOf(cluster, archive);
+            String location = claimOf(cluster, archive).archive;
             if (location == null) unreached.add("the cluster " + cluster + " took over before, with no archive");
             else
                 leads.add(new Place(new Location(location), cluster));
@@ -266,7 +266,10 @@ public final class TakeOver implements AutoCloseable {
     /** The source has only so much of an earlier cluster's history as it was given. */
     private long reachIn(Place place, Source source) throws IOException {
         if (place.cluster.equals(source.cluster)) return source.timeMicros;
-        OptionalLong given = reachOf(archiveAt(place));
+        ClusterArchive archive = archiveAt(place);
+        OptionalLong given = Claims.in(archive).successors().contains(source.cluster)
+                ? OptionalLong.of(claimOf(source.cluster, archive).reachMicros)
+                : reachOf(archive);
         return Math.min(source.timeMicros, given.isPresent() ? given.getAsLong() : measure(place.cluster));
     }
 

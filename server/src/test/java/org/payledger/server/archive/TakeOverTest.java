@@ -121,6 +121,15 @@ final class TakeOverTest {
     }
 
     @Test
+    void anEarlierClusterListsWhatTheSourceLacksAndNotWhatItsRivalDid() throws IOException {
+        takeOver("source", new TakeOver.Source("old", 10), () -> begun(second, "source"));
+        takeOver("rival", new TakeOver.Source("old", 50), () -> begun(second, "rival"));
+        takeOver("new", new TakeOver.Source("source", 90), () -> {});
+
+        assertThat(TakeOver.reachOf(old)).hasValue(10);
+    }
+
+    @Test
     void formerArchivesAreClaimedAndReleasedButNeedNotExist() throws IOException {
         ClusterArchive former = begun(second, "old");
         Location lost = new Location(second + "-lost");
