@@ -32,9 +32,11 @@ final class Watch implements AutoCloseable {
 
     /** A guess at the share of their space that dropped notes would have taken. */
     private static final double OVERFLOWED = 2;
-    /** What a scrub checks in full, and so may clear. */
-    private static final Set<Finding.Kind> SCRUBBED = Set.of(Finding.Kind.UNBALANCED, Finding.Kind.BALANCE,
-            Finding.Kind.CHAIN, Finding.Kind.UNREADABLE, Finding.Kind.STATE);
+    /** What every scrub checks in full, and so may clear. */
+    private static final Set<Finding.Kind> SCRUBBED = Set.of(Finding.Kind.UNBALANCED, Finding.Kind.CHAIN,
+            Finding.Kind.UNREADABLE);
+    /** What only a scrub that takes no samples may clear. */
+    private static final Set<Finding.Kind> SAMPLED = Set.of(Finding.Kind.BALANCE, Finding.Kind.STATE);
 
     private final Site site;
     private final Findings findings;
@@ -54,6 +56,7 @@ final class Watch implements AutoCloseable {
     private @Nullable Pass thorough;
     private CompletableFuture<?> logCheck = CompletableFuture.completedFuture(true);
     private long scrubMark;
+    private long thoroughMark;
     private long scrubDueNanos = System.nanoTime();
 
     private volatile long auditedNanos = System.nanoTime();
@@ -111,7 +114,10 @@ final class Watch implements AutoCloseable {
     private boolean scrubBoth(StoreView view, long budgetNanos) {
         long share = scrub != null && thorough != null ? budgetNanos / 2 : budgetNanos;
         boolean complete = scrub(view, share);
-        if (!complete && thorough != null && thorough.advance(view, System.nanoTime() + share)) thorough = null;
+        if (!complete && thorough != null && thorough.advance(view, System.nanoTime() + share)) {
+            findings.clearUnconfirmed(thoroughMark, SAMPLED);
+            thorough = null;
+        }
         return complete;
     }
 
@@ -179,7 +185,10 @@ final class Watch implements AutoCloseable {
         findings.clearUnconfirmed(scrubMark, SCRUBBED);
         broken = scrub.broken();
         scrub = null;
-        if (thorough == null && view.lastPosition() >= site.sampledRecords()) {
+        if (view.lastPosition() < site.sampledRecords()) {
+            findings.clearUnconfirmed(scrubMark, SAMPLED);
+        } else if (thorough == null) {
+            thoroughMark = findings.mark();
             thorough = new Pass(findings, rights, _ -> true, new Sample(0, 0, view.lastPosition()),
                     THOROUGH_BYTES / Math.max(1, site.localShards().size()), null, (_, _, _, _) -> {});
         }

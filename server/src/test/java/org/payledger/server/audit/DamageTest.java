@@ -264,6 +264,25 @@ class DamageTest extends DamageScript {
         assertThat(scrubInShortRounds(rig.nodes.get(0), mark.shard())).isEmpty();
     }
 
+    @Test
+    void aSampleClearsNoFindingThatItMayHavePassedOver() {
+        rig.hasLongJournals = true;
+        Rig.Node node = rig.nodes.get(2);
+        int shard = disputed.shard();
+        Findings findings = node.findings(shard);
+        findings.add(Kind.STATE, "a payment", "had a wrong state, which has since been put right");
+        try (Watch watch = new Watch(node, findings, new Meters(new SimpleMeterRegistry()))) {
+            Runnable round = () -> watch.round(node.view(shard).join(), 0, Duration.ofMillis(5).toNanos());
+            for (int i = 0; i < 1000 && !findings.hasCheckedJournal(); i++)
+                round.run();
+            assertThat(findings.hasCheckedJournal()).isTrue();
+            assertThat(findings.blamesOwn()).as("after the sample").isTrue();
+            for (int i = 0; i < 1000; i++)
+                round.run();
+            assertThat(findings.blamesOwn()).as("after the thorough scrub").isFalse();
+        }
+    }
+
     private static List<Finding> scrubInShortRounds(Rig.Node node, int shard) {
         try (Watch watch = new Watch(node, node.findings(shard), new Meters(new SimpleMeterRegistry()))) {
             for (int round = 0; round < 1000; round++)
