@@ -11,7 +11,9 @@ no release, but only that none was known.
 **Fix.** A notice can now say so. Before the walk judges such a payment, the adapter sends the capture's notice again if its file shows
 that there was no release, or that it is none of the payment's refunds. That moves no money.
 
-**Test.** `StripeCapturesTest.aTrueRefundOfTheRestFromBeforeTheUpgradeIsNotListed`. The test after it shows that a counted release is still listed.
+**Test.** `StripeCapturesTest.aTrueRefundOfTheRestFromBeforeTheUpgradeIsNotListed`. A new tester, a model, found that the fix missed
+a charge whose events had all come before its payment, since its file has no id. The two tests after it show that case, and that a counted
+release is still listed.
 
 **Cost.** One read and one write for each such payment. If the file cannot be read, or never had the capture's full event, the refund is listed
 as before.

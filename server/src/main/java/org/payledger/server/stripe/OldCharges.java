@@ -9,6 +9,7 @@ import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.PaymentView;
 import org.payledger.ledger.model.Release;
+import org.payledger.ledger.model.Tracked;
 import org.payledger.server.api.Notification;
 import org.payledger.server.routing.BackgroundGateway;
 
@@ -35,7 +36,9 @@ public final class OldCharges implements FailedCharges {
     }
 
     @Override
-    public CompletableFuture<Void> tellOfRelease(Gateway gateway, PaymentView payment) {
+    public CompletableFuture<Void> tellOfRelease(Gateway gateway, Tracked found) {
+        PaymentView payment = found.view();
+        String own = gateway.ids().format(found.recorded());
         Charge charge = payment.charge();
         if (charge == null || charge.captured() == 0 || charge.captured() >= charge.amount())
             return CompletableFuture.allOf();
@@ -43,9 +46,12 @@ public final class OldCharges implements FailedCharges {
         return CompletableFuture.runAsync(() -> {
             ChargeFile file = files.open(ledger, charge.account(), charge.id()).file;
             Notice.Captured notice = file.partialCapture();
-            if (!file.payment.isEmpty() && file.state.holdsMoney() && file.state.captured() == charge.captured()
+            // Notices that waited under a key reached its payment unknown to the file.
+            boolean waited = file.payment.isEmpty() && file.name != null && file.moves.former().isEmpty();
+            String id = waited ? own : file.payment;
+            if (!id.isEmpty() && file.state.holdsMoney() && file.state.captured() == charge.captured()
                     && clears(Objects.requireNonNull(notice.charge().release()), payment)) {
-                ledger.call(new Notification(file.payment, false, notice)::deliver).join();
+                ledger.call(new Notification(id, false, notice)::deliver).join();
             }
         }, Thread::startVirtualThread).whenCompleteAsync((_, _) -> {}, thread);
     }

@@ -201,7 +201,18 @@ class StripeCapturesTest extends StripeScript {
     }
 
     @Test
-    void aReleaseThatWasCountedBeforeTheUpgradeStillIs() throws IOException, InterruptedException {
+    void norIsOneWhoseEventsCameBeforeItsPayment() throws IOException, InterruptedException {
+        cardSale(false, RuleVersion.V0_6).pay();
+        Refund refund = rig.sale("late", 10_000).authorize().capture(6000).refund(4000);
+        rig.push();
+        rig.payByCard("late", 10_000);
+        finalizeAndWalk(refund);
+        assertThat(rig.available("late")).isEqualTo(2000);
+        assertThat(rig.exceptions()).isEmpty();
+    }
+
+    @Test
+    void aReleaseThatWasCountedBeforeTheUpgradeIsListed() throws IOException, InterruptedException {
         Sale sale = cardSale(false, RuleVersion.V0_6).authorize().captureWithOldSdk(6000);
         pushOnly("charge.captured", "charge.refunded");
         sale.lastRefund.setMetadata(Map.of("payledger_key", CARD));

@@ -25,7 +25,7 @@ import org.payledger.ledger.gateway.janitor.FailedCharges;
 import org.payledger.ledger.gateway.janitor.Janitor;
 import org.payledger.ledger.gateway.notices.ChargeStore.Saving;
 import org.payledger.ledger.model.Charge;
-import org.payledger.ledger.model.PaymentView;
+import org.payledger.ledger.model.Tracked;
 import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.ledger.store.MemoryStore;
 import org.payledger.server.api.MemoryLedger;
@@ -197,7 +197,7 @@ final class StripeRig implements AutoCloseable {
             }
 
             @Override
-            public CompletableFuture<Void> tellOfRelease(Gateway gateway, PaymentView payment) {
+            public CompletableFuture<Void> tellOfRelease(Gateway gateway, Tracked payment) {
                 return new OldCharges(loop).tellOfRelease(gateway, payment);
             }
         };

@@ -3,7 +3,7 @@ package org.payledger.ledger.gateway.janitor;
 import java.util.concurrent.CompletableFuture;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.Charge;
-import org.payledger.ledger.model.PaymentView;
+import org.payledger.ledger.model.Tracked;
 
 /** Whoever may know more than the ledger of the charges that failed before cluster version 5, or were captured in part before 7. */
 @FunctionalInterface
@@ -15,7 +15,7 @@ public interface FailedCharges {
     CompletableFuture<Void> review(Gateway gateway, Charge charge);
 
     /** Tells the ledger if no refund of a payment is the release of its charge's uncaptured rest. It is called likewise. */
-    default CompletableFuture<Void> tellOfRelease(Gateway gateway, PaymentView payment) {
+    default CompletableFuture<Void> tellOfRelease(Gateway gateway, Tracked payment) {
         return CompletableFuture.allOf();
     }
 }

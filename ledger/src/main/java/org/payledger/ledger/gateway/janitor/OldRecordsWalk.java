@@ -89,14 +89,14 @@ record OldRecordsWalk(Gateway gateway, int shard, FailedCharges charges) {
 
     /** A command would bring an evicted payment back, so it is sent only for a request that waits, or a refund of the rest. */
     private CompletableFuture<Reply> review(TransactionId payment) {
-        return gateway.find(payment).thenCompose(found -> found.map(Tracked::view)
-                .filter(OldRecordsWalk::isInDoubt)
-                .map(view -> review(payment, view)).orElse(completedFuture(Reply.OK)));
+        return gateway.find(payment).thenCompose(found -> found
+                .filter(one -> isInDoubt(one.view()))
+                .map(one -> review(payment, one)).orElse(completedFuture(Reply.OK)));
     }
 
     /** If the adapter cannot tell, the refund is listed. */
-    private CompletableFuture<Reply> review(TransactionId payment, PaymentView view) {
-        return charges.tellOfRelease(gateway, view).handle((_, _) -> new Command.ReviewRefunds(payment))
+    private CompletableFuture<Reply> review(TransactionId payment, Tracked found) {
+        return charges.tellOfRelease(gateway, found).handle((_, _) -> new Command.ReviewRefunds(payment))
                 .thenCompose(command -> gateway.calls.writeUntilDone(shard, command));
     }
 
