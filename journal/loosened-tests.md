@@ -751,3 +751,5 @@ One story was itself wrong. Bare shards paid the key of each notice that had got
 
 One demand could not be met. In seed 92001001816 the archive was first set after the orders had parted, and the judge still demanded that it hold the time before them which the stranded ledger names.
 It may now lack a time that is earlier than the first one it ever held. The stranded ledger's answers and journals are checked as before, and such a seed does not count as a restore.
+
+An independent reader, a model, found that damage to the archive's note of its reach, or to a claim, excused an archive with no time to restore. The note now excuses nothing, and that excuse needs an object in a shard's folder.

@@ -146,7 +146,7 @@ final class Archives {
         RestorePlanner planner = plannerIfRestorable();
         if (planner == null) {
             boolean opens = bucket.planner(cluster.map()).isPresent();
-            Aftermath.require(!heldAKeptTime() || bucket.wasDamaged(opens ? "/shard-" : "/origin"),
+            Aftermath.require(!heldAKeptTime() || (opens ? isAShardDamaged() : bucket.wasDamaged("/origin")),
                     "an archive that has caught up stays restorable, unless its origin or a shard's object is damaged");
             return;
         }
@@ -175,6 +175,10 @@ final class Archives {
     private boolean heldAKeptTime() {
         return forcingsWhenRestorable == 0 || restorable.values().stream().anyMatch(this::isKept)
                 || (forcingsWhenRestorable > 0 && !cluster.diary.reached.contains(Rare.FORCED_ON_A_RIVAL));
+    }
+
+    private boolean isAShardDamaged() {
+        return damaged.stream().anyMatch(name -> name.matches(".*/shard-[0-9]+/.*"));
     }
 
     private boolean isKept(RestorePoint point) {
@@ -216,7 +220,7 @@ final class Archives {
                 history, log);
         if (earlier.isEmpty()) return true;
         OptionalLong held = latestIn(planner, earlier.getAsLong());
-        Aftermath.require(held.isPresent() || bucket.wasDamaged("/shard-") || earlier.getAsLong() < firstHeldMicros,
+        Aftermath.require(held.isPresent() || isAShardDamaged() || earlier.getAsLong() < firstHeldMicros,
                 "the archive holds the time that a stranded restore names, unless it began after that");
         return held.isPresent() && restoreAsOf(planner, held.getAsLong(), false, backups, history, log);
     }
@@ -280,7 +284,8 @@ final class Archives {
         if (names.isEmpty()) return;
         String name = names.get(random.nextInt(names.size()));
         cluster.diary.note("FAULT: " + name + " is damaged");
-        damaged.add(name);
+        // A restore does without this note, so its damage excuses nothing.
+        if (!name.endsWith("/reach")) damaged.add(name);
         if (random.nextBoolean()) {
             bucket.store.objects.remove(name);
             String folder = name.substring(0, name.lastIndexOf('/') + 1);
