@@ -63,3 +63,4 @@ Each was replayed on its own commit, and then with only its fix laid over that.
 | Seed | Cause | Replayed |
 |---|---|---|
 | 92001001816 | [The judge was wrong](loosened-tests.md#what-was-made-strict-again). Orders parted with no archive, which is a listed limit, and the judge demanded a time from before the archive was set | It failed, and passes |
+| 92001001074 | **Open.** [An order that had been counted on was repeated with the archive](bugs/repeated-order-takes-the-archive.md), which leaves only a restore | It fails, and an expected failure pins it |

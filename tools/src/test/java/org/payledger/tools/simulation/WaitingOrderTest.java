@@ -6,8 +6,10 @@ import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.payledger.consensus.ForceOrder;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.server.shipping.ArchiveTerms;
+import org.payledger.testkit.KnownIssue;
 
-/** An order that waits for another shard goes on asking the nodes that it takes for gone. */
+/** What may change while an order to force a quorum waits for another shard's. */
 final class WaitingOrderTest {
     @Test
     void aSurvivorThatReturnsMeanwhileKeepsWhatTheArchiveLacks() throws IOException {
@@ -38,5 +40,41 @@ final class WaitingOrderTest {
             assertThat(script.balance("ann")).isEqualTo(3);
             assertThat(problem).contains(ForceOrder.DECLINED, "node 0 has more of its log");
         }
+    }
+
+    /** The first order is obeyed beside what the second copy held then, and the archive has moves of slots that both lacked. */
+    @Test
+    @KnownIssue(symptom = "the order is obeyed.*runs without")
+    void anOrderThatWasCountedOnWithoutTheArchiveCanBeRepeatedWithIt() throws IOException {
+        try (var archive = new ArchiveScript(Plan.calm())) {
+            Script script = archive.script;
+            Cluster cluster = archive.cluster;
+            script.addACell();
+            script.awaitWell();
+            script.change(0, map -> map.withShards(2));
+            cluster.demand("the first move", () -> cluster.map().slots().shards() == 2);
+            script.kill(0, 3);
+            cluster.demand("the other moves", () -> cluster.map().areSlotsEven());
+            archive.depositAndShip();
+            script.kill(1, 2, 4, 5);
+            script.start(0, 3);
+
+            script.terms = ArchiveTerms.WITHOUT;
+            script.orderWithMap(0, 0);
+            script.orderWithMap(3, 1);
+            cluster.demand("one forced quorum", () -> wasForced(cluster, 0) || wasForced(cluster, 1));
+            int late = wasForced(cluster, 0) ? 1 : 0;
+            script.kill(3 * late);
+            script.start(3 * late);
+            script.runFor(8);
+
+            script.terms = ArchiveTerms.BY_THE_MAP;
+            archive.fetchCopy(3 * late, late);
+            script.forceWithMap(3 * late, late);
+        }
+    }
+
+    private static boolean wasForced(Cluster cluster, int shard) {
+        return cluster.lineages.logOf(new Holder(3 * shard, shard)).lineage().forcedQuorums() > 0;
     }
 }
