@@ -2,6 +2,7 @@ package org.payledger.ledger.simulation;
 
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -16,23 +17,27 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.payledger.codec.Codec;
+import org.payledger.codec.Since;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.shard.state.RuleVersion;
+import org.payledger.ledger.shard.state.Stopwatch;
 import org.payledger.ledger.store.MemoryStore;
 import org.payledger.ledger.store.Table;
 
@@ -49,7 +54,10 @@ final class ReplayTest {
     public record Release(List<Recording> recordings) {}
 
     public record Recording(long seed, int shard, LedgerRules rules, SlotMap genesis, List<SimulatedShard.LogEntry> log,
-            List<String> hashes) {}
+            List<String> hashes, @Since(7) @Nullable List<Lapse> lapses) {}
+
+    /** What {@link Shard#noteLapsed} was told before an entry. */
+    public record Lapse(int entry, Stopwatch reading) {}
 
     /** What the release made of a story, in one go and with a restart before each entry. */
     public record Played(ShardStory story, ShardStory.Result straight, ShardStory.Result restarting) {}
@@ -77,7 +85,7 @@ final class ReplayTest {
     /** The stories of each test class of the releases since 0.5.0. journal/trials/story-tap made them. */
     static Stream<Named<List<Played>>> stories() throws IOException {
         List<Played> all = new ArrayList<>();
-        for (String name : List.of("0.5.0.gz", "0.5.0-rare.gz", "0.6.0.gz")) {
+        for (String name : List.of("0.5.0.gz", "0.5.0-rare.gz", "0.6.0.gz", "0.7.0.gz")) {
             try (InputStream in = new GZIPInputStream(Files.newInputStream(STORIES.resolve(name)))) {
                 all.addAll(Codec.of(Stories.class).decode(in.readAllBytes()).played());
             }
@@ -114,8 +122,8 @@ final class ReplayTest {
             for (int number = 0; number < world.shards.size(); number++) {
                 SimulatedShard shard = world.shards.get(number);
                 shard.commands().forEach(command -> kinds.add(command.getClass()));
-                recordings.add(
-                        new Recording(seed, number, world.rules, world.genesis, shard.log, hashes(shard.store)));
+                recordings.add(new Recording(seed, number, world.rules, world.genesis, shard.log, hashes(shard.store),
+                        lapsesOf(shard)));
             }
         }
         assertThat(kinds).contains(Command.Renew.class, Command.Rejoin.class, Command.EndMove.class);
@@ -125,10 +133,24 @@ final class ReplayTest {
         }
     }
 
+    private static List<Lapse> lapsesOf(SimulatedShard shard) {
+        List<Lapse> lapses = new ArrayList<>();
+        for (int entry = 0; entry < shard.log.size(); entry++) {
+            Stopwatch reading = shard.lapsedBefore(entry);
+            if (reading != null) lapses.add(new Lapse(entry, reading));
+        }
+        return lapses;
+    }
+
     private static void replay(Recording then, RuleVersion version) {
         MemoryStore store = new MemoryStore();
         Shard shard = new Shard(then.shard, then.rules, then.genesis, store);
-        for (SimulatedShard.LogEntry entry : then.log) {
+        Map<Integer, Stopwatch> lapses = then.lapses == null
+                ? Map.of()
+                : then.lapses.stream().collect(toMap(Lapse::entry, Lapse::reading));
+        for (int i = 0; i < then.log.size(); i++) {
+            SimulatedShard.LogEntry entry = then.log.get(i);
+            shard.noteLapsed(lapses.get(i));
             shard.begin(version, entry.clock(), entry.stopwatch(), 0);
             entry.finishOn(shard);
         }

@@ -387,7 +387,8 @@ final class SimulatedShard {
     }
 
     /** Within a boot, a monotonic clock has run through each stop. It vouches for the least, so that the dates must do the rest. */
-    private @Nullable Stopwatch lapsedBefore(int index) {
+    @Nullable
+    Stopwatch lapsedBefore(int index) {
         Stopwatch last = index == 0 ? null : log.get(index - 1).stopwatch;
         return last == null || last.run() / LEADERS_PER_BOOT != log.get(index).stopwatch.run() / LEADERS_PER_BOOT
                 ? null

@@ -50,8 +50,8 @@ import tools.jackson.databind.node.ObjectNode;
  */
 @Timeout(180)
 class EarlierReleasesTest {
-    /** The one release that needs no full stop. */
-    private static final Map<String, Integer> ROLLING = Map.of("0.5.0", 5, "0.6.0", 6);
+    /** The cluster version of each release that needs no full stop. */
+    private static final Map<String, Integer> ROLLING = Map.of("0.5.0", 5, "0.6.0", 6, "0.7.0", 7);
 
     @TempDir
     Path root;
