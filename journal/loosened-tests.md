@@ -753,3 +753,47 @@ One demand could not be met. In seed 92001001816 the archive was first set after
 It may now lack a time that is earlier than the first one it ever held. The stranded ledger's answers and journals are checked as before, and such a seed does not count as a restore.
 
 An independent reader, a model, found that damage to the archive's note of its reach, or to a claim, excused an archive with no time to restore. The note now excuses nothing, and that excuse needs an object in a shard's folder.
+
+## The last reading before 0.7.0
+
+An independent reader, a model, read each change to an existing test, judge or simulated operator from 19aede19 to e80463c2. It ran only the three stories that it put back, and replayed no seed.
+Changes that are not listed add checks, move tests or follow a signature. These were looser, and have been narrowed.
+
+| Change | What it would have missed | Now |
+|---|---|---|
+| The seeds could damage the new note of a log's reach, which spoils nothing | An archive that never catches up or holds no time, in such a seed | That damage excuses nothing |
+| `ReshapingTest` forces its new shard in another story, since the old one needs no order | A replacement that never ends in the old story | That story demands its end again |
+| A removed label was judged only after its events had come twice and a fetch | A wrong result that a repeat mends | It is also judged after one delivery |
+| The late release in `StripeLimitsTest` got more kinds of event once it had to pass | The story of the expected failure | That story is back, and passes |
+
+These are looser, and stay so.
+
+| Change | What can slip through |
+|---|---|
+| A stranded restore may name a time from before the first that the archive held | The old demand could not be met. But the bound is the product's own word, so an archive that begins needlessly late is excused, and so is a time that is named needlessly early. That restore's balances then go unchecked |
+| `ImportTest` and `SpreadsheetCsvTest` no longer demand that an empty unknown column and an unknown title pass | Nothing by accident. Both are now refused on purpose, and other tests demand that |
+
+These are as strict, or stricter.
+
+| Change | Why |
+|---|---|
+| The five excuses that the section above narrows, the kills in `OverruledTransactionsTest`, the clocks of `BackupTest`, the refunds of `CardStory` and the four seeds of disputes | Stricter |
+| A restored ledger's debit may wait whenever its time is ahead of its clocks | Such a seed had put a clock back or given its cluster up, which excused the wait before |
+| Tests and seeds that need lasting damage destroy the spare too | The demands are the same. No seed meets a bad object beside a sound spare, so only scripts show that repair |
+| Bare shards pay no key for a notice that has none, and the recorder of releases ends the resending | The first only crashed, and the second follows the manual |
+| A request for an unproven release demands an exception | The money and the answers are the same |
+
+No new test asserts nothing, and no new expected failure depends on real time. Four show less than their names say.
+
+- `aNewShardThatLostItsFoundersAsItStartedNeedsNoOrder` and `anOrderThatWasCountedOnWithoutTheArchiveCanBeRepeatedWithIt` need a fault within a short window. They repeat exactly, but a shift of simulated timing can end their symptoms with no fix.
+- `returningNodesThatAreSlowToReadTheClaimElectNobody` plays an archive that fails, so a longer wait for a slow one would not make it pass.
+- `theOperatorIsAskedThoughNoArchiveCanBeComparedWithTheReplica` also takes a refusal for its symptom, and a refusal loses nothing.
+
+The reader checked the new arguments that no fix is possible, by reading.
+
+| Argument | Verdict |
+|---|---|
+| [An archive that went back as a whole](bugs/lost-end-of-archive-passes-for-a-stop.md), [an old notice after a partial capture](bugs/old-notice-stays-unmatched.md), and [a refund in its capture's second](bugs/unproven-release-is-not-listed.md) | They hold, the last where events name no API request. Each has two histories that look the same and need different answers |
+| [A flood](bugs/flood-gets-no-answer.md), [a slow archive](bugs/blind-voter-revives-replaced-cluster.md) and [the loss of both copies](spare-volumes.md) | They hold, given a deadline for answers, service during an outage, and one store |
+| [A key with no claim](reviewing-old-losses.md#making-every-new-key-wait-built-and-dropped) | It holds that only a walk tells that key. That shows that a fix costs a wait, and not that there is none. It is a failed attempt |
+| [A sole source's row that goes wrong later](a-sole-source.md#fingerprints-of-the-rows-built-and-dropped) | It is too wide. The trial checked only in the rehearsal. A check of the very bytes that an entry reads, which halts before any answer, should catch those five runs, and was not tried. It is a failed attempt |
