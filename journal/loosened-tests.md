@@ -750,7 +750,7 @@ The developer who explained the last [failing seeds](seeds-of-0.7.0.md), a model
 One story was itself wrong. Bare shards paid the key of each notice that had got 202, and a notice that names a hold has none. That crashed 20 of 722 seeds from 92000000000 on. It now passes those over.
 
 One demand could not be met. In seed 92001001816 the archive was first set after the orders had parted, and the judge still demanded that it hold the time before them which the stranded ledger names.
-It may now lack a time that is earlier than the first one it ever held. The stranded ledger's answers and journals are checked as before, and such a seed does not count as a restore.
+It may now lack a time before the first one that it ever held, if it held none yet when the first of those orders was obeyed. The stranded ledger's answers and journals are checked as before, and such a seed does not count as a restore.
 
 An independent reader, a model, found that damage to the archive's note of its reach, or to a claim, excused an archive with no time to restore. The note now excuses nothing, and that excuse needs an object in a shard's folder.
 

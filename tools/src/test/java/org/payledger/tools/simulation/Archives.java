@@ -177,6 +177,12 @@ final class Archives {
                 || (forcingsWhenRestorable > 0 && !cluster.diary.reached.contains(Rare.FORCED_ON_A_RIVAL));
     }
 
+    /** Whether it held no time yet when a shard obeyed an order that parted, and its first was later than this one. */
+    private boolean beganAfterOrdersParted(long timeMicros) {
+        return timeMicros < firstHeldMicros && cluster.lineages.parted().stream()
+                .anyMatch(shard -> cluster.lineages.forcedShards().indexOf(shard) < forcingsWhenRestorable);
+    }
+
     private boolean isAShardDamaged() {
         return damaged.stream().anyMatch(name -> name.matches(".*/shard-[0-9]+/.*"));
     }
@@ -220,7 +226,7 @@ final class Archives {
                 history, log);
         if (earlier.isEmpty()) return true;
         OptionalLong held = latestIn(planner, earlier.getAsLong());
-        Aftermath.require(held.isPresent() || isAShardDamaged() || earlier.getAsLong() < firstHeldMicros,
+        Aftermath.require(held.isPresent() || isAShardDamaged() || beganAfterOrdersParted(earlier.getAsLong()),
                 "the archive holds the time that a stranded restore names, unless it began after that");
         return held.isPresent() && restoreAsOf(planner, held.getAsLong(), false, backups, history, log);
     }
