@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.payledger.client.model.Net;
+import org.payledger.testkit.KnownIssue;
 import org.payledger.tools.reconcile.Clue.Category;
 import org.payledger.tools.reconcile.Clue.Learned;
 import org.payledger.tools.reconcile.Clue.News;
@@ -93,6 +94,14 @@ class JudgeDisputesTest {
         assertThat(judge(AFTER, heard, dispute(300))).isEmpty();
         assertThat(judge(BOTH, heard, dispute(-300), dispute(300))).isEmpty();
         assertThat(judge(BOTH, heard)).isEqualTo("dispute missing in report");
+    }
+
+    @Test
+    @KnownIssue(symptom = "the findings")
+    void anOlderDisputeNeedsThePairThatALaterEventOvertook() {
+        List<Clue> heard = List.of(OLD, charged(2, 2), disputeIs(News.DISPUTE_OPENED, 300, 0, 1, 300, 120),
+                disputeIs(News.DISPUTE_LOST, 600, 300, 3, 0, 250));
+        assertThat(judge(AFTER, heard)).as("the findings").isNotEmpty();
     }
 
     @Test
