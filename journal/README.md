@@ -36,7 +36,7 @@ its test. Those that are still open say so.
 | [Two clocks](two-clocks.md) | Nodes remember the last agreed time, which decides between them |
 | [The time daemon](time-daemon.md) | After a reboot, the kernel says whether the clocks can be believed |
 | [Retries behind a balancer](retries-on-new-connections.md) | A retry takes a new connection |
-| [The cost of 0.7.0](cost-of-0.7.0.md) | None shown when warm, and about 7% of CPU when cold |
+| [The cost of 0.7.0](cost-of-0.7.0.md) | A warm median is several milliseconds longer, which the second sync explains |
 | [Moving slots](moving-slots.md) | Copy claims first, and pause only for account homes |
 | [Consensus library](consensus-library.md) | SOFAJRaft, until [our own core](own-consensus.md) replaced it |
 | [A log for each shard](log-per-shard.md) | Kept; one fsync for each node cost more CPU |

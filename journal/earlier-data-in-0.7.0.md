@@ -38,7 +38,7 @@ Each time, every key must replay its first answer byte for byte, and every unans
 | 0.5.0 (799eb6ad) | 528 | 528 | It has none | 1,523 | 597 |
 | 0.6.0 (aab5d8b0) | 521 | 521 | 521 | 1,576 | 605 |
 
-All passed, in one run each, with this release at 55b96287. The recordings above were opened just after that commit.
+All passed with this release at 55b96287, whose counts these are. All passed again at 2519022b, near the end of the fixes. The recordings above were opened only just after the first.
 
 The ledgers are small, and the archive is a directory. SIGKILL leaves the page cache, so it is no loss of power. The rolling upgrade had no faults.
 
@@ -54,3 +54,7 @@ and new shards were refused, 0.6.0 restored a backup that this release had taken
 ## Recording 0.7.0
 
 `ReleaseRecorderTest` failed at first. After its forced quorum, a refund that was too large got 503, since such refusals now wait for `cluster end-resending`. The recorder now runs that command, as an operator must.
+
+`ReplayTest` then failed on the logs that it had just written. The simulated shard tells of lapsed stopwatches, which version 7 writes down, and the recording left them out. It now holds them. The older files are unchanged.
+
+The directories, the backup and the archive were recorded at 88ff133d. The logs' hashes are from after the last change of a rule, aabd29f8, which concerns only Stripe's disputes. The stories' logs are those of the tests at 6dcc7318.
