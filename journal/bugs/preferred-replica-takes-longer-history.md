@@ -17,8 +17,8 @@ An acknowledged notification and a refusal were gone. If the survivor's history 
 asked too, for 10 s at most. If none has the entry, `--prefer replica` is refused, and the message gives both ways on. The tests are `soItIsIfOnlyTheFormerArchiveShowsThat` and
 `aPreferredReplicaIsNotReplacedIfNoArchiveCanBeComparedWithIt`, which failed first.
 
-**What is left.** If no archive has the entry and no preference is given, only the journals are compared, so what made no transaction is lost
-(`theOperatorIsAskedThoughNoArchiveCanBeComparedWithTheReplica`, whose simulated replica may be refused for its journal instead). Such a replica looks like any that has been away since before the archive's log begins.
+**With no preference.** If no archive had the entry and no preference was given, only the journals were compared, so what made no transaction was lost. Such a replica looks like any that has been away since before
+the archive's log begins, so the fetch is now refused unless the archive is preferred. The test is `theOperatorIsAskedThoughNoArchiveCanBeComparedWithTheReplica`, and
+`aReplicaThatWasOnlyAwayTakesSuchAnArchiveOnceThatIsPreferred` takes the next step. The simulation's operator follows that refusal too.
 
-We tried asking the operator in all those cases. The pinned test then passed, and so did the scripted tests of orders. It was not kept. Every survivor that had merely been away for long would need `--prefer archive`, and the simulation's operator,
-by its code, answers "replica" for such a one. There was no time left to change that and run the seeds. Setting the replica's files aside before the fetch was not tried.
+**Cost.** A survivor that has merely been away for that long needs `--prefer archive`.

@@ -229,7 +229,7 @@ record ArchiveCheck(Loop loop, Maps maps, Volumes volumes, Silence silence) {
         }, loop));
     }
 
-    /** Whether a replica that has less than a state has committed something else. A preferred one is never replaced on a guess. */
+    /** Whether a replica that has less than a state has committed something else. Only an operator may guess. */
     private CompletableFuture<Boolean> hasLeft(ShardHost host, LastState state, ArchiveTerms terms) {
         return host.replica().appliedLog().lastCommitted().thenComposeAsync(last -> {
             // The checkpoints of early releases have no hash.
@@ -239,9 +239,9 @@ record ArchiveCheck(Loop loop, Maps maps, Volumes volumes, Silence silence) {
             return loop.offload(Loop.Workers.URGENT, () -> state.agreesWith(own))
                     .thenCompose(agrees -> agrees.isPresent() ? completedFuture(agrees) : earlierAgree(host, own))
                     .thenApply(agrees -> {
-                        if (agrees.isPresent() || terms.preference() != Preference.REPLICA) return !agrees.orElse(true);
+                        if (agrees.isPresent() || terms.preference() == Preference.ARCHIVE) return !agrees.orElse(true);
                         throw new Unavailable("it lacks the log that would show whether it goes on from the replica."
-                                + " If that is only behind, give the command without `--prefer replica`", false);
+                                + " If that is only behind, give the command with `--prefer archive`", false);
                     });
         }, loop);
     }

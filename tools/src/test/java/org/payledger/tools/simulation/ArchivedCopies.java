@@ -75,6 +75,13 @@ final class ArchivedCopies {
                     open.request.make(cluster.map(), termsFor(shard));
                     return false;
                 }
+                if (answer.news().toString().contains("If that is only behind")
+                        && termsFor(shard).preference() != ArchiveTerms.Preference.ARCHIVE) {
+                    Aftermath.require(!isHeldBy(copy), "only a copy that lacks something is called behind: " + copy);
+                    terms.put(shard, new ArchiveTerms(null, ArchiveTerms.Preference.ARCHIVE));
+                    open.request.make(cluster.map(), termsFor(shard));
+                    return false;
+                }
                 if (wasTaken(answer)) cluster.diary.reached.add(Rare.COPY_FROM_THE_ARCHIVE);
                 if (answer.stage() != CopyRequest.Stage.DONE) {
                     Aftermath.require(excusesFetch(copy, answer, open.atNanos),

@@ -140,12 +140,43 @@ final class RolledBackDisksTest extends ArchivedShard {
 
     /** It looks like any replica that has been away since before the archive's log begins. */
     @Test
-    @KnownIssue(symptom = "the answer.*expected: UNDECIDED but was: (DONE|FAILED)")
     void theOperatorIsAskedThoughNoArchiveCanBeComparedWithTheReplica() throws IOException {
         serveFromDisksThatMissedAMove();
         archive.store.namesWith("/log/").forEach(archive.store.objects::remove);
 
-        assertThat(archive.ask(0, 0).stage()).as("the answer").isEqualTo(CopyRequest.Stage.UNDECIDED);
+        CopyRequest.Answer answer = archive.ask(0, 0);
+
+        assertThat(answer.stage()).isEqualTo(CopyRequest.Stage.FAILED);
+        assertThat(answer.news().getLast()).contains("--prefer archive", "--archive none");
+        script.terms = ArchiveTerms.WITHOUT;
+        script.forceWithMap(0, 0);
+        assertThat(script.balance("ann")).isOne();
+    }
+
+    @Test
+    void aReplicaThatWasOnlyAwayTakesSuchAnArchiveOnceThatIsPreferred() throws IOException {
+        var moved = new SimulatedStore(() -> 0);
+        archive.bucket.apart.put(MOVED, _ -> moved);
+        script.runFor(20);
+        script.kill(0);
+        for (int left = 200; left > 0; left--)
+            archive.deposit();
+        script.runFor(60);
+        archive.takeCheckpoints();
+        archive.setArchive(1, MOVED);
+        script.runFor(20);
+        long balance = script.balance("ann");
+        script.kill(1, 2);
+        archive.store.namesWith("/log/").forEach(archive.store.objects::remove);
+        script.start(0);
+        script.runFor(20);
+
+        assertThat(archive.fetchCopy(0, 0).getLast()).contains("only behind", "--prefer archive");
+        script.terms = new ArchiveTerms(null, ArchiveTerms.Preference.ARCHIVE);
+        assertThat(archive.fetchCopy(0, 0).toString()).contains("now has what the archive holds");
+        script.forceWithMap(0, 0);
+
+        assertThat(script.balance("ann")).isEqualTo(balance);
     }
 
     private void serveFromDisksThatMissedAMove() throws IOException {
