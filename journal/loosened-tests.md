@@ -797,3 +797,17 @@ The reader checked the new arguments that no fix is possible, by reading.
 | [A flood](bugs/flood-gets-no-answer.md), [a slow archive](bugs/blind-voter-revives-replaced-cluster.md) and [the loss of both copies](spare-volumes.md) | They hold, given a deadline for answers, service during an outage, and one store |
 | [A key with no claim](reviewing-old-losses.md#making-every-new-key-wait-built-and-dropped) | It holds that only a walk tells that key. That shows that a fix costs a wait, and not that there is none. It is a failed attempt |
 | [A sole source's row that goes wrong later](a-sole-source.md#fingerprints-of-the-rows-built-and-dropped) | It is too wide. The trial checked only in the rehearsal. A check of the very bytes that an entry reads, which halts before any answer, should catch those five runs, and was not tried. It is a failed attempt |
+
+## Two late changes of 0.7.0
+
+An independent reader, a model, read these and ran nothing.
+
+84085ffe with dea79c10 is looser than the judge before both, though dea79c10 alone is stricter. If the archive held no time yet when a shard that parted was first forced, a stranded restore may name any time
+before the archive's first. So a time that is wrongly early, or an archive that is wrongly late to hold one, is no longer caught there, and no second restore is checked. The judge goes by that shard's first order, which may be earlier than the one that parted.
+
+In e96f49fb, `RolledBackDisksTest` is stricter. It takes a refusal where it wanted `UNDECIDED`, but it is no longer an expected failure, and it checks the words and the balance. `ArchivedCopies` is looser.
+The refusal "If that is only behind" used to fail a seed unless it named a fault. Now the operator prefers the archive, provided only that the copy does not hold the archive's end. Nothing checks that the archives really lack the entry, or that the copy
+is only behind. So that judge no longer catches a needless refusal, and the operator prefers the archive even for a copy that served last. A check that no sound chunk holds the copy's last committed entry would catch the first.
+
+The reader saw no bug in that commit's change of the product, but two limits. A replica of another lineage, or one whose last committed mark has no hash, is still not compared. And one `--prefer archive` covers every shard
+of a command, so following the new advice for one shard also answers for the others.
