@@ -44,3 +44,19 @@ The same command, without its middle rate, timed these two in turn. Every answer
 | | fc0d44be | 88.5, 78.1, 82.5 | 28.9, 16.8, 19.1 | 102.7, 42.8, 44.0 |
 
 The warm medians lie within the earlier commit's range, so these runs show no further cost.
+
+## The release
+
+The first command timed 0.6.0 (aab5d8b0) against dd978a53, in turn. Later commits change nothing on this path. Every answer and final balance was right. The cores waited for their host for 71, 6 and 1 s with 0.6.0,
+and for 10, 1 and 1 s with the release.
+
+| Offered a second | Version | Server CPU for a payment, µs | p50, ms | p99, ms |
+|---|---|---|---|---|
+| 50,000, cold | 0.6.0 | 355, 359, 324 | 82.4, 12.3, 9.2 | 919, 53, 47 |
+| | 0.7.0 | 380, 330, 319 | 26.0, 15.5, 13.2 | 631, 132, 107 |
+| 100,000 | 0.6.0 | 113.7, 107.7, 109.4 | 11.5, 8.5, 8.7 | 48.7, 21.1, 20.9 |
+| | 0.7.0 | 100.4, 97.4, 99.5 | 14.1, 12.0, 12.2 | 31.0, 25.1, 28.6 |
+| 150,000 | 0.6.0 | 88.7, 79.9, 81.4 | 14.3, 9.9, 9.5 | 65.4, 31.1, 24.8 |
+| | 0.7.0 | 78.7, 76.6, 75.8 | 18.3, 16.0, 16.2 | 41.9, 38.0, 40.1 |
+
+In the two quiet pairs, a warm median is 3.5 to 6.7 ms longer, and a cold p99 is over twice as long. The highest rate that the release can carry was not measured.

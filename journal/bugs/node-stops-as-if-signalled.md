@@ -29,3 +29,6 @@ Three independent testers, all models, later each saw a node vanish once with no
 | SIGKILL | No process can log it | The same. `up` and systemd report it | |
 
 The four tests failed before the change. Process ids wrap within minutes on the testers' machine, so an old id in a tester's own script would also explain all three.
+
+**A possible cause.** An independent tester, a model, saw a paused node stop in good order when the shell that had started it exited. The kernel sends SIGHUP to an orphaned process group that has a stopped member.
+Whether the earlier cases were such is not known.

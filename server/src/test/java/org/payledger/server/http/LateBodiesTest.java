@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.payledger.testkit.KnownIssue;
 
 /** What happens to an API key between a request's head and its body. */
 @Timeout(30)
@@ -14,12 +15,13 @@ class LateBodiesTest extends ServerFixture implements Authenticator {
             + "\r\nContent-Length: 1\r\nExpect: 100-continue\r\n\r\n";
 
     private volatile boolean revoked;
+    private volatile Permission role = Permission.ADMIN;
     private volatile boolean current = true;
     private volatile CompletableFuture<?> search = CompletableFuture.completedFuture(true);
 
     @Override
     public Permission permissionOf(String key) {
-        return revoked ? Permission.PUBLIC : Permission.ADMIN;
+        return revoked ? Permission.PUBLIC : role;
     }
 
     @Override
@@ -56,6 +58,15 @@ class LateBodiesTest extends ServerFixture implements Authenticator {
         current = false;
         search = CompletableFuture.failedFuture(Problem.unavailable("no shard answers"));
         assertThat(wire.send("x").read().status()).isEqualTo(503);
+    }
+
+    @Test
+    @KnownIssue(symptom = "expected: 503 but was: 403")
+    void aKeyThatCannotBeConfirmedIsNotJudgedByItsRole() {
+        role = Permission.READ;
+        current = false;
+        search = CompletableFuture.failedFuture(Problem.unavailable("no shard answers"));
+        assertThat(sendHead().read().status()).isEqualTo(503);
     }
 
     @Test
