@@ -6,6 +6,7 @@ import static org.payledger.tools.reconcile.Clues.BOTH;
 import static org.payledger.tools.reconcile.Clues.NEW;
 import static org.payledger.tools.reconcile.Clues.OLD;
 import static org.payledger.tools.reconcile.Clues.charge;
+import static org.payledger.tools.reconcile.Clues.chargeOf;
 import static org.payledger.tools.reconcile.Clues.charged;
 import static org.payledger.tools.reconcile.Clues.collected;
 import static org.payledger.tools.reconcile.Clues.dispute;
@@ -19,6 +20,7 @@ import static org.payledger.tools.reconcile.Clues.row;
 import static org.payledger.tools.reconcile.Clues.wonYetWithdrawn;
 
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.payledger.client.model.Net;
@@ -26,6 +28,8 @@ import org.payledger.testkit.KnownIssue;
 import org.payledger.tools.reconcile.Clue.Category;
 import org.payledger.tools.reconcile.Clue.Learned;
 import org.payledger.tools.reconcile.Clue.News;
+import org.payledger.tools.reconcile.Clue.Row;
+import org.payledger.tools.reconcile.Clue.Side;
 
 /** The verdicts on disputes, made of {@link Clues}. */
 class JudgeDisputesTest {
@@ -102,6 +106,35 @@ class JudgeDisputesTest {
         List<Clue> heard = List.of(OLD, charged(2, 2), disputeIs(News.DISPUTE_OPENED, 300, 0, 1, 300, 120),
                 disputeIs(News.DISPUTE_LOST, 600, 300, 3, 0, 250));
         assertThat(judge(AFTER, heard)).as("the findings").isNotEmpty();
+    }
+
+    @Test
+    @KnownIssue(symptom = "the findings of both periods")
+    void aDisputeThatIsWonAcrossAnEdgeNeedsItsRowsInOnePeriodOrTheOther() {
+        List<Clue> heard = List.of(OLD, charged(2, 2), disputeIs(News.DISPUTE_OPENED, 300, 0, 0, 300, 195),
+                disputeIs(News.DISPUTE_WON, 300, 0, 2, -300, 205));
+        assertThat(judge(BOTH, heard)).isEqualTo("dispute missing in report");
+        assertThat(judge(withNeighbours(100, 200), heard) + judge(withNeighbours(200, 400), heard))
+                .as("the findings of both periods").isNotEmpty();
+    }
+
+    /** Other payments' rows show that the neighbouring reports reach far enough. */
+    private static Judge withNeighbours(long from, long to) {
+        var reach = new Reach();
+        for (int others = 0; others < 2; others++) {
+            reach.add(((Row) chargeOf(1000, 1)).on(Side.PREVIOUS));
+            reach.add(((Row) chargeOf(1000, 500)).on(Side.NEXT));
+        }
+        return new Judge(new Period(from, to, 10, Set.of(Side.values()), reach));
+    }
+
+    @Test
+    @KnownIssue(symptom = "(?s)the listed withdrawal.*dispute missing in report")
+    void aListedWithdrawalMayBeBookedJustAfterThePeriod() {
+        List<Clue> paid = List.of(OLD, charged(2, 2));
+        assertThat(judge(paid, disputeIs(News.DISPUTE_OPENED, 300, 0, 0, 300, 195))).isEqualTo("dispute excused");
+        assertThat(judge(paid, disputeIs(News.DISPUTE_OPENED, 300, 0, 1, 300, 195))).as("the listed withdrawal")
+                .isEqualTo("dispute excused");
     }
 
     @Test
