@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.payledger.client.LedgerClient;
 import org.payledger.client.model.NewTransfer;
+import org.payledger.testkit.KnownIssue;
 import org.payledger.tools.cluster.LocalCluster;
 import org.payledger.tools.cluster.TestCluster;
 
@@ -31,6 +32,22 @@ class OldHistoryAtHandTest {
             SmallLedgers.flipLastBit(SmallLedgers.find(ledgers.archive(), "/shard-0/[^/]*piece").getFirst());
 
             SmallLedgers.backupOf(old, ledgers.root().resolve("vault"), "--verify");
+        }
+    }
+
+    @Test
+    @KnownIssue(symptom = "the backup into the archive.*piece.*expected: 0 but was: 4")
+    void aBackupIntoTheArchiveIsWholeThoughOnlyAPiecesSpareIsSound() throws Exception {
+        try (TestCluster old = start()) {
+            makeAnEvictedTransfer(old);
+            // Twice, since in one hour of the day the node's own search can mend the first damage.
+            for (int turn = 0; turn < 2; turn++) {
+                SmallLedgers.flipLastBit(SmallLedgers.find(ledgers.archive(), "/shard-0/[^/]*piece").getFirst());
+
+                TestCluster.Run run = SmallLedgers.backUp(old, ledgers.archive());
+
+                assertThat(run.status()).as("the backup into the archive: %s", run).isZero();
+            }
         }
     }
 

@@ -217,6 +217,23 @@ final class ArchiveRepairTest {
         assertThat(archive.balanceAt(time)).isEqualTo(2);
     }
 
+    @Test
+    @KnownIssue(symptom = "/log/[0-9]{18} is missing")
+    void aLostChunkIsWrittenAgainThoughNoProcessLastsAMinute() throws IOException {
+        archive.depositAndShip();
+        long time = archive.depositAndShip();
+        String chunk = archive.store.namesWith("/log/").getLast();
+        archive.depositAndShip();
+        spoil(archive.store, chunk, true);
+        for (int turn = 0; turn < 4; turn++) {
+            archive.script.kill(0, 1, 2);
+            for (int node = 0; node < 3; node++)
+                archive.script.start(node);
+            archive.script.runFor(45);
+        }
+        assertThat(archive.balanceAt(time)).isEqualTo(2);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {".piece", ".volume"})
     void aMoveOfTheArchiveTakesTheSpareOfABadObject(String kind) {
