@@ -91,7 +91,7 @@ final class Naming {
                         || PaymentName.editedBy(event).anyMatch(former -> former.equals(first)));
         isLatest = name -> present.get().map(this::presentLabel).map(name::equals)
                 .orElse(isLastEdit && name.equals(sighting.name()));
-        if (isLate || (isCharges && file.labels.supersede(removals, event))) replaced = sighting.name();
+        if (isLate) replaced = sighting.name();
         if (!isLate && isCharges && event.editsLabels() && file.version6
                 && (first != null || PaymentName.isEditedBy(event))) {
             // An edit of other metadata must not hide the edit of the label that it has overtaken.
@@ -100,7 +100,7 @@ final class Naming {
                         new Labels.Label(namesNothing(sighting.name()) ? removals : file.id, null, event.time(), true,
                                 false));
             }
-            if (first != null) {
+            if (first != null && !namesNothing(sighting.name())) {
                 PaymentName.editedBy(event).forEach(former -> ledger
                         .call(gateway -> gateway.withdraw(Case.Kind.CONTRADICTION, file.id, rivalry(first, former)))
                         .join());

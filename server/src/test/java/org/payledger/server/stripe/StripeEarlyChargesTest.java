@@ -143,6 +143,24 @@ class StripeEarlyChargesTest extends StripeScript {
         expectOnlyTheLateKeyToBeConfirmed();
     }
 
+    /** Both payments exist. The order numbers the charge's success, the correction and the label's loss. */
+    @ParameterizedTest
+    @CsvSource({"0 1 2, false", "0 2 1, false", "1 0 2, false", "1 2 0, false", "2 0 1, false", "2 1 0, false",
+            "0 1 2, true", "0 2 1, true", "1 0 2, true"})
+    void aCorrectionWhoseLabelIsLostIsFollowedOrStaysListed(String order, boolean mistyped) {
+        rig.payByCard("wrong", 500);
+        rig.payByCard(LATE, 500);
+        rig.sale("wrong", 500).pay().relabel(Map.of("payledger_key", LATE))
+                .relabel(mistyped ? Map.of("payledger_payment", "pay_typo") : Map.of());
+        var events = rig.account.take().stream().filter(event -> event.getType().startsWith("charge.")).toList();
+        rig.send(Stream.of(order.split(" ", -1)).map(Integer::parseInt).map(events::get).toList());
+        // A removal that comes first has no name, so the intent's is fetched.
+        boolean follows = order.startsWith("1");
+        assertThat(List.of(rig.available("wrong"), rig.available(LATE)))
+                .containsExactly(follows ? 0L : 500L, follows ? 500L : 0L);
+        assertThat(rig.exceptions()).as("the contradictions").hasSize(follows ? 0 : 1);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aLabelMayComeBackFromAKeyThatWasRefused(boolean withApi) throws IOException {
