@@ -811,3 +811,5 @@ is only behind. So that judge no longer catches a needless refusal, and the oper
 
 The reader saw no bug in that commit's change of the product, but two limits. A replica of another lineage, or one whose last committed mark has no hash, is still not compared. And one `--prefer archive` covers every shard
 of a command, so following the new advice for one shard also answers for the others.
+
+`ArchivedCopies` then gained a check that the archive's sound log does not span the copy's. No second reader has seen it, and the release's seeds ran without it.

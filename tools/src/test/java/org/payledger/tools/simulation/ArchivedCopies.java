@@ -77,7 +77,8 @@ final class ArchivedCopies {
                 }
                 if (answer.news().toString().contains("If that is only behind")
                         && termsFor(shard).preference() != ArchiveTerms.Preference.ARCHIVE) {
-                    Aftermath.require(!isHeldBy(copy), "only a copy that lacks something is called behind: " + copy);
+                    Aftermath.require(!isHeldBy(copy) && !spansLogOf(copy),
+                            "only a copy that the archive cannot be compared with needs a preference: " + copy);
                     terms.put(shard, new ArchiveTerms(null, ArchiveTerms.Preference.ARCHIVE));
                     open.request.make(cluster.map(), termsFor(shard));
                     return false;
@@ -115,6 +116,16 @@ final class ArchivedCopies {
     boolean explains(Holder copy, String refusal, long givenNanos) {
         if (refusal.contains("still gets uploads")) return hasHadAnUpload(copy.shard(), givenNanos);
         return namesAFault(refusal) || !isHeldBy(copy);
+    }
+
+    /** Whether sound chunks hold the place of every entry that may be the copy's last committed one. */
+    private boolean spansLogOf(Holder copy) {
+        StoredLog log = cluster.lineages.logOf(copy);
+        if (cluster.bucket.isDamaged() || !log.exists()) return false;
+        long earliest = Math.max(1, log.entries().firstKey() - 1);
+        return extentsOf(copy.shard()).anyMatch(extent -> extent.stretch().lineageId() == log.lineage().id()
+                && extent.checkpoints().stream().anyMatch(checkpoint -> checkpoint.index() < earliest)
+                && extent.last() instanceof Chunk.Head last && last.last() >= log.last().index());
     }
 
     private boolean namesAFault(String words) {
