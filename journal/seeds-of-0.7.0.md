@@ -1,6 +1,6 @@
 # Seeds on the way to 0.7.0
 
-A release needs 10,000 new seeds of losses and 3,000 that end in a restore to pass, after the last change to recoveries. **No run here has shown that yet.**
+A release needs 10,000 new seeds of losses and 3,000 that end in a restore to pass, after the last change to recoveries. **0.7.0 has not shown that.** [Its last runs](#the-last-runs) were shorter, and had failures.
 
 ```sh
 JAVA_OPTS=-Dsimulation.losses=true tools/drills/simulate.sh 90010000000 10000
@@ -64,3 +64,12 @@ Each was replayed on its own commit, and then with only its fix laid over that.
 |---|---|---|
 | 92001001816 | [The judge was wrong](loosened-tests.md#what-was-made-strict-again). Orders parted with no archive, which is a listed limit, and the judge demanded a time from before the archive was set | It failed, and passes |
 | 92001001074 | **Open.** [An order that had been counted on was repeated with the archive](bugs/repeated-order-takes-the-archive.md), which leaves only a restore | It fails, and an expected failure pins it |
+
+## The last runs
+
+Both were stopped for lack of time. The counts are of batches that had ended.
+
+| Code | First seeds | Losses | Meant to restore | Restored | Failed |
+|---|---|---|---|---|---|
+| c9da0d51 | 92001000000 and 92002000000 | 3,200 | 2,000 | 1,558 | The two above |
+| With the last change to recoveries, e96f49fb | 92003000000 and 92004000000 | 3,000 | 1,400 | 1,137 | [92003002951](bugs/command-stalls-after-a-forced-quorum.md), which is open |

@@ -125,7 +125,7 @@ final class ArchivedCopies {
         long earliest = Math.max(1, log.entries().firstKey() - 1);
         return extentsOf(copy.shard()).anyMatch(extent -> extent.stretch().lineageId() == log.lineage().id()
                 && extent.checkpoints().stream().anyMatch(checkpoint -> checkpoint.index() < earliest)
-                && extent.last() instanceof Chunk.Head last && last.last() >= log.last().index());
+                && extent.last() != null && extent.last().last() >= log.last().index());
     }
 
     private boolean namesAFault(String words) {
