@@ -48,6 +48,10 @@ public sealed interface Clue {
             this.part = part;
             this.sign = sign;
         }
+
+        boolean undoes() {
+            return this == CHARGE_FAILURE || this == REFUND_FAILURE || this == DISPUTE_REVERSAL;
+        }
     }
 
     /** The reports of a run. Those of the periods before and after its own serve only to check excuses. */

@@ -58,7 +58,7 @@ final class Edge {
                 isStart ? story.began() - period.lateness() : story.ended() + period.lateness());
         hasLateDisputes = hasRest || !isStart || period.reach().passes(side, currency, time - 2 * period.lateness());
         beyond = period.reports().contains(side)
-                ? story.neighbours.stream().filter(row -> row.place().side() == side).toList()
+                ? story.rowsOn(side)
                 : null;
     }
 
@@ -104,6 +104,9 @@ final class Edge {
         int furthest = isStart ? 0 : story.steps.size();
         int nearest = hasRest ? furthest : isStart ? announced() : latest;
         if (!hasRest && rows.isEmpty() && (excused.steps != nearest || excused.least != story.netAfter(nearest)))
+            return false;
+        // Steps that cancel would fit a neighbour that has neither's row.
+        if (isStart ? story.lacksReturn(nearest, excused.steps, rows) : story.lacksReturn(excused.steps, nearest, rows))
             return false;
         long net = rows.stream().mapToLong(Row::amount).sum();
         Set<Long> fitting = IntStream.rangeClosed(Math.min(nearest, furthest), Math.max(nearest, furthest))

@@ -113,26 +113,13 @@ record Judge(Period period) {
                     : Verdict.excused(
                             "a converted charge's rows give only its total, and it was captured in several periods");
         }
-        if (verdict.grade() != Grade.DIFFERS) {
-            return lacksMovements(story)
-                    ? new Verdict(Grade.DIFFERS, "the processor has listed more of its movements than the report has")
-                    : verdict;
-        }
+        if (verdict.grade() != Grade.DIFFERS) return verdict.and(ListedMovements.verdict(period, story));
         if (story.rows.stream().anyMatch(row -> isUnheardFailure(history, row)))
             return new Verdict(Grade.DIFFERS, NO_FAILURE);
         if (story.netOfRows() != expected) return verdict;
-        return new Verdict(Grade.DIFFERS, story.count(Category.DISPUTE_REVERSAL) == 0 && !story.bookedReturns.isEmpty()
-                ? "it was withdrawn and came back, and the report lacks both rows"
+        return new Verdict(Grade.DIFFERS, story.lacksReturn(0, story.steps.size(), story.rows)
+                ? "it was booked and then undone, and the report lacks both rows"
                 : "the ledger has no such reversal in the period, or a row is repeated");
-    }
-
-    /**
-     * Only for a dispute that began in the period. Of an older one, the ledger need not have recorded how many movements
-     * came before, since a withdrawal of what it already holds is no fact.
-     */
-    private boolean lacksMovements(Story story) {
-        return story.part == Part.DISPUTE && story.before(Step::first, period.from() + period.lateness()) == 0
-                && story.rows.size() < story.movementsBefore(period.to());
     }
 
     private Verdict bestReading(Story story, History history) {

@@ -25,6 +25,9 @@ record Reading(Period period, Story story, Standing start, Standing end) {
         long net = story.netOfRows();
         if (start.steps() > end.steps() || start.least() + net > end.most() || start.most() + net < end.least())
             return Verdict.DIFFERS;
+        // A standing that departs from the steps may already hold the return.
+        if (start.least() == story.netAfter(start.steps()) && story.lacksReturn(start.steps(), end.steps(), story.rows))
+            return Verdict.DIFFERS;
         Verdict verdict = start.verdict().and(end.verdict()).and(switch (story.part) {
             case CHARGE -> failures().and(releases());
             case REFUND -> returns();
@@ -121,11 +124,11 @@ record Reading(Period period, Story story, Standing start, Standing end) {
         long returned = story.sum(Category.DISPUTE_REVERSAL);
         long most = story.returnedBetween(start.steps(), end.steps());
         if (returned > most) return Verdict.DIFFERS;
-        long booked = IntStream.range(start.steps(), end.steps()).filter(story.bookedReturns::get)
+        long booked = IntStream.range(start.steps(), end.steps()).filter(story::isBookedReturn)
                 .mapToLong(story::change).sum();
         if (returned == 0 && booked > 0) return Verdict.DIFFERS;
         IntStream others = IntStream.range(start.steps(), end.steps())
-                .filter(step -> story.change(step) > 0 && !story.bookedReturns.get(step));
+                .filter(step -> story.change(step) > 0 && !story.isBookedReturn(step));
         return returned == most || story.sumsOf(others).contains(returned - booked)
                 ? Verdict.AGREES
                 : Verdict.undecided("less came back than the ledger heard of, and less may have been withdrawn", ASK);

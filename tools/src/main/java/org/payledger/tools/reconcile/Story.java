@@ -15,6 +15,7 @@ import org.payledger.tools.reconcile.Clue.Learned;
 import org.payledger.tools.reconcile.Clue.News;
 import org.payledger.tools.reconcile.Clue.Part;
 import org.payledger.tools.reconcile.Clue.Row;
+import org.payledger.tools.reconcile.Clue.Side;
 
 /** One part of a payment: its rows, and the steps by which the ledger believes its net at the processor to have moved. */
 final class Story {
@@ -66,13 +67,15 @@ final class Story {
     /** Whether the ledger was told two amounts for it. */
     boolean restated;
 
-    /** The steps by which all of a dispute came back that the processor had said it had taken. Each must have rows. */
-    final BitSet bookedReturns = new BitSet(0);
+    /** The steps by which all of a dispute came back that the processor had said it had taken. */
+    private final BitSet bookedReturns = new BitSet(0);
 
     /** How many movements of a dispute the processor had listed, by the time of each notice. */
     private final NavigableMap<Long, Long> movementsAt = new TreeMap<>();
     private long reinstated;
     private boolean undone;
+    /** Whether it is a refund that the processor has said it paid out. */
+    private boolean paidOut;
     /** What a dispute had claimed when it last closed with nothing withdrawn. */
     private long dismissedAmount;
     /** Whether it is a dispute whose amount is a running total, of withdrawals that may each be less. */
@@ -126,6 +129,23 @@ final class Story {
         return IntStream.range(start, end).mapToLong(step -> Math.max(0, change(step))).sum();
     }
 
+    /** Whether a step undoes what the processor said it had booked, so that a report must have a row for it. */
+    boolean isBookedReturn(int step) {
+        Attempt failed = steps.get(step).failed;
+        return switch (part) {
+            case CHARGE -> failed != null && failed.collected && !failed.id.isEmpty();
+            case REFUND -> paidOut && change(step) > 0;
+            case DISPUTE -> bookedReturns.get(step);
+            case TOTAL -> false;
+        };
+    }
+
+    /** Whether there is such a step from one step up to another, and none of these rows undoes anything. */
+    boolean lacksReturn(int start, int end, List<Row> among) {
+        return IntStream.range(start, end).anyMatch(this::isBookedReturn)
+                && among.stream().noneMatch(row -> row.category().undoes());
+    }
+
     long movementsBefore(long time) {
         return movementsAt.headMap(time).values().stream().reduce(0L, Math::max);
     }
@@ -157,6 +177,10 @@ final class Story {
 
     List<Row> rowsOf(Category category) {
         return rows.stream().filter(row -> row.category() == category).toList();
+    }
+
+    List<Row> rowsOn(Side neighbour) {
+        return neighbours.stream().filter(row -> row.place().side() == neighbour).toList();
     }
 
     long sum(Category category) {
@@ -244,6 +268,7 @@ final class Story {
         requested |= request;
         plain |= !request && !reported && fact.charge().isEmpty();
         reported |= !request;
+        paidOut |= fact.news() == News.REFUND_SUCCEEDED;
         reinstated = Math.max(reinstated, returned);
         undone |= fact.news() == News.REFUND_FAILED || (fact.news() == News.DISPUTE_WON && fact.withdrawn() == 0);
         moveTo(undone ? 0 : Math.min(0, reinstated - amount), fact.time(), basis,

@@ -24,7 +24,6 @@ import java.util.Set;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.payledger.client.model.Net;
-import org.payledger.testkit.KnownIssue;
 import org.payledger.tools.reconcile.Clue.Category;
 import org.payledger.tools.reconcile.Clue.Learned;
 import org.payledger.tools.reconcile.Clue.News;
@@ -101,7 +100,6 @@ class JudgeDisputesTest {
     }
 
     @Test
-    @KnownIssue(symptom = "the findings")
     void anOlderDisputeNeedsThePairThatALaterEventOvertook() {
         List<Clue> heard = List.of(OLD, charged(2, 2), disputeIs(News.DISPUTE_OPENED, 300, 0, 1, 300, 120),
                 disputeIs(News.DISPUTE_LOST, 600, 300, 3, 0, 250));
@@ -109,13 +107,23 @@ class JudgeDisputesTest {
     }
 
     @Test
-    @KnownIssue(symptom = "the findings of both periods")
     void aDisputeThatIsWonAcrossAnEdgeNeedsItsRowsInOnePeriodOrTheOther() {
         List<Clue> heard = List.of(OLD, charged(2, 2), disputeIs(News.DISPUTE_OPENED, 300, 0, 0, 300, 195),
                 disputeIs(News.DISPUTE_WON, 300, 0, 2, -300, 205));
         assertThat(judge(BOTH, heard)).isEqualTo("dispute missing in report");
         assertThat(judge(withNeighbours(100, 200), heard) + judge(withNeighbours(200, 400), heard))
                 .as("the findings of both periods").isNotEmpty();
+    }
+
+    @Test
+    void anOvertakenPairNeedsItsRowsThoughItWasListedCloseToAnEdge() {
+        for (long listed : List.of(195L, 205L)) {
+            List<Clue> heard = List.of(OLD, charged(2, 2), disputeIs(News.DISPUTE_OPENED, 300, 0, 1, 300, 120),
+                    disputeIs(News.DISPUTE_LOST, 600, 300, 3, 0, listed));
+            assertThat(judge(heard, dispute(-300)) + judge(AFTER, heard)).isEqualTo("dispute excused");
+            assertThat(judge(withNeighbours(100, 200), heard, dispute(-300)) + judge(withNeighbours(200, 400), heard))
+                    .isNotEmpty();
+        }
     }
 
     /** Other payments' rows show that the neighbouring reports reach far enough. */
@@ -129,7 +137,6 @@ class JudgeDisputesTest {
     }
 
     @Test
-    @KnownIssue(symptom = "(?s)the listed withdrawal.*dispute missing in report")
     void aListedWithdrawalMayBeBookedJustAfterThePeriod() {
         List<Clue> paid = List.of(OLD, charged(2, 2));
         assertThat(judge(paid, disputeIs(News.DISPUTE_OPENED, 300, 0, 0, 300, 195))).isEqualTo("dispute excused");

@@ -13,13 +13,11 @@ import static org.payledger.tools.reconcile.Clues.rowOf;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.payledger.testkit.KnownIssue;
 import org.payledger.tools.reconcile.Clue.News;
 
 /** The verdicts on what succeeded and then failed within one period, made of {@link Clues}. */
 class JudgeFailedPairsTest {
     @Test
-    @KnownIssue(symptom = "the findings without both rows")
     void aRefundThatSucceededAndFailedNeedsBothRows() {
         List<Clue> heard = List.of(OLD, collected(2), refunded(130), refundCameBack(150));
         assertThat(judge(heard, refund(-300), refund(300))).isEmpty();
@@ -27,7 +25,6 @@ class JudgeFailedPairsTest {
     }
 
     @Test
-    @KnownIssue(symptom = "the findings without both rows")
     void aDebitThatSucceededAndBouncedNeedsBothRows() {
         List<Clue> heard = List.of(NEW, newsOf("ch", News.PAYMENT_SUCCEEDED, 1000, 0, 130),
                 newsOf("ch", News.PAYMENT_FAILED, 0, 1000, 150));
