@@ -2,6 +2,7 @@ package org.payledger.tools.csv;
 
 import static java.util.stream.Collectors.joining;
 
+import java.time.DayOfWeek;
 import java.time.Month;
 import java.util.HashMap;
 import java.util.Map;
@@ -20,11 +21,17 @@ final class Heading {
         UNKNOWN
     }
 
-    private static final String MONTH = Stream.of(Month.values()).map(Month::name)
-            .map(name -> name + "|" + name.substring(0, 3)).collect(joining("|", "(?:", ")"));
-    private static final String DATE = "\\d{4}-\\d\\d-\\d\\d|\\d\\d?[./]\\d\\d?[./]\\d{4}|\\d\\d? " + MONTH + "|"
-            + MONTH
-            + "(?: \\d\\d?)?|20\\d\\d";
+    private static final String MONTH = "(?:" + names(Month.values()) + "|sept)";
+    private static final String DAY = "\\d\\d?(?:st|nd|rd|th)?";
+    private static final String YEAR = "(?:(?:19|20)\\d\\d|\\d\\d)";
+    private static final String TIME = "\\d\\d?:\\d\\d(?::\\d\\d(?:\\.\\d+)?)?(?: ?[ap]m)?(?: ?(?:z|utc|gmt))?"
+            + "(?: ?[+-]\\d\\d(?::?\\d\\d)?)?";
+    private static final String DAY_OF_YEAR = String.join("|", "\\d{4}[-./]\\d\\d?[-./]\\d\\d?",
+            "\\d\\d?[-./]\\d\\d?[-./]" + YEAR, DAY + "\\.?[ -](?:of )?" + MONTH + "(?:[ -]" + YEAR + ")?",
+            MONTH + "(?:\\.?[ -]" + DAY + ")?(?:,?[ -]" + YEAR + ")?");
+    /** A weekday or a time counts only beside a day, since "sat" or "1:10" alone could be a unit. */
+    private static final String DATE = "(?:(?:" + names(DayOfWeek.values()) + "),? )?(?:" + DAY_OF_YEAR
+            + ")(?:(?:t|,? (?:at )?)" + TIME + ")?|20\\d\\d";
     /** None of these has a bearing on a unit. In capitals, ALL is a currency. */
     private static final Pattern PLAIN = words("sep=|acct_[a-z0-9]+|" + DATE
             + "|(?:account|amount|balance|customer|limit"
@@ -43,6 +50,11 @@ final class Heading {
     Heading(String titles, String name) {
         this.titles = titles;
         this.name = name;
+    }
+
+    /** Each name, whole or as its first three letters. */
+    private static String names(Enum<?>[] all) {
+        return Stream.of(all).map(one -> one.name() + "|" + one.name().substring(0, 3)).collect(joining("|"));
     }
 
     private static Pattern words(String alternatives) {

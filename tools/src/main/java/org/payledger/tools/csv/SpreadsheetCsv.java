@@ -361,8 +361,10 @@ public final class SpreadsheetCsv implements AutoCloseable {
                     + "; correct the currency, or write the amount in " + currency + " without that sign");
         });
         if (unit != Unit.UNKNOWN) return unit;
-        throw problem(quote(column) + " stands under a title or name that may give it another unit. Check what that"
-                + " says of the amounts, and then leave only the column's plain name above them");
+        throw problem(quote(column) + " stands under a title or name that is not fully understood, and so may give it"
+                + " another unit: \"" + column.heading.text()
+                + "\". Check what that says of the amounts, and then leave"
+                + " only the column's plain name above them");
     }
 
     /**
