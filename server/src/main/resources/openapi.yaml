@@ -1822,12 +1822,23 @@ components:
                       healing_gap, stranded_slots]}
         subject: {type: string}
         detail: {type: string}
+        detail_parts:
+          type: array
+          description: The detail in order, as pieces of text and amounts, for showing its amounts in major units.
+          items: {$ref: '#/components/schemas/DetailPart'}
         created: {$ref: '#/components/schemas/Time'}
         status: {type: string, enum: [open, closed]}
         note: {type: string, description: The first note that it was closed with.}
         already_closed:
           type: boolean
           description: Only in the answer to closing. True if another note had closed it, so that yours was not kept.
+    DetailPart:
+      type: object
+      description: Has either `text` or `amount`.
+      properties:
+        text: {type: string}
+        amount: {type: integer, format: int64, description: In minor units.}
+        currency: {type: string, description: 'The amount''s currency. If it is absent, that is the currency of the subject.'}
     ApiKey:
       type: object
       required: [id, name, role, enabled]

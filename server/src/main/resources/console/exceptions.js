@@ -3,25 +3,16 @@
 import { get, path, post } from './api.js';
 import { alertBox, attempt, badge, card, el, heading, idLink, money, pagedTable, time } from './ui.js';
 
-// An exception's text is its identity, so the ledger never rewords it. This finds the amounts by the words around them.
-const AMOUNT = new RegExp(String.raw`(?<=(?:\b(?:for|of|by|(?:up|come|from \d+) to|and|with|collected|paid out|refunded,)|:) )(\d+)`
-  + String.raw`(?: (?:in )?([A-Z]{3})\b|(?= of a payment of \d+ ([A-Z]{3}))|(?=$|[,:;]| (?:refunded|lost|open|disputed|with th)))`, 'g');
-
-/** The currency of the payment that an exception is about, or null if the ledger has none, or cannot say now. */
-async function currencyOf({ subject, detail }) {
-  if (!/^pay_[0-9a-f]+$/.test(subject) || detail.search(AMOUNT) < 0) return null;
-  return (await get(path`/v1/payments/${subject}`).catch(() => null))?.currency;
+/** The currency of the payment or hold that an exception is about, or null if the ledger has none, or cannot say now. */
+async function currencyOf({ subject, detail_parts: parts = [] }) {
+  const prefix = /^(pay|hold)_[0-9a-f]+$/.exec(subject)?.[1];
+  if (!prefix || parts.every(part => part.amount == null || part.currency)) return null;
+  return (await get(prefix === 'pay' ? path`/v1/payments/${subject}` : path`/v1/holds/${subject}`).catch(() => null))?.currency;
 }
 
-function detailOf({ detail, currency: ofPayment }) {
-  const parts = [];
-  let end = 0;
-  for (const { 0: whole, 1: digits, 2: named, 3: assumed, index } of detail.matchAll(AMOUNT)) {
-    const currency = named ?? assumed ?? ofPayment;
-    parts.push(detail.slice(end, index), currency ? money(digits, currency) : `${digits} minor units`);
-    end = index + whole.length;
-  }
-  return el('span', { title: detail, class: 'wraps' }, parts, detail.slice(end));
+function detailOf({ detail, detail_parts: parts = [{ text: detail }], currency: ofSubject }) {
+  return el('span', { title: detail, class: 'wraps' }, parts.map(({ text, amount, currency = ofSubject }) =>
+    text ?? (currency ? money(amount, currency) : `${amount} minor units`)));
 }
 
 function closeForm(id) {

@@ -19,7 +19,9 @@ function tiles({ nodes, shards, traffic, audit, open_exceptions: exceptions }) {
   const findings = audit?.findings.length ?? 0;
   return [
     tile('Payments per second', number(traffic.payments_per_second), 'whole cluster'),
-    tile('Latency, p99', `${number(traffic.p99_ms, 1)} ms`, `median ${number(traffic.p50_ms, 1)} ms · slowest node`),
+    led === 0 ? tile('Latency, p99', '–', 'outage: no shard has a leader', 'bad')
+      : traffic.p99_ms === 0 ? tile('Latency, p99', '–', 'no recent payments')
+      : tile('Latency, p99', `${number(traffic.p99_ms, 1)} ms`, `median ${number(traffic.p50_ms, 1)} ms · slowest node`),
     tile('Nodes up', `${number(up)} of ${number(nodes.length)}`,
       [behind > 0 && `${number(behind)} catching up · `, `${number(led)} of ${count(shards.length, 'shard')} led`],
       led < shards.length ? 'bad' : up < nodes.length || behind > 0 ? 'warn' : 'good'),
@@ -44,7 +46,8 @@ function charts() {
     card('Throughput', legend([['first', 'payments per second']]),
       chart('Payments per second', samples, [{ field: 'payments_per_second', style: 'first' }])),
     card('Latency', legend([['second', 'p99, ms'], ['first', 'median, ms']]),
-      chart('Latency', samples, [{ field: 'p99_ms', style: 'second' }, { field: 'p50_ms', style: 'first' }])),
+      chart('Latency', samples.map(sample => sample.p99_ms > 0 ? sample : { at: sample.at }),
+        [{ field: 'p99_ms', style: 'second' }, { field: 'p50_ms', style: 'first' }])),
   ];
 }
 

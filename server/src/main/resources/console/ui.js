@@ -49,7 +49,7 @@ export const words = name => name.replaceAll(/[_.]/g, ' ');
 
 export const badge = state => el('span', { class: `badge ${tone(state)}` }, words(state));
 
-export const accountLink = id => el('a', { href: path`#/accounts/${id}` }, id);
+export const accountLink = id => el('a', { href: path`#/accounts/${id}`, class: 'wraps' }, id);
 
 export const idLink = id => el('a', { href: path`#/find/${id}`, class: 'id' }, id);
 

@@ -75,7 +75,9 @@ final class ExceptionRoutes {
         json.field("id", listed.id());
         json.field("kind", Documents.word(raised.kind()));
         json.field("subject", raised.subject());
-        json.field("detail", raised.detailWith(Times::format));
+        String detail = raised.detailWith(Times::format);
+        json.field("detail", detail);
+        DetailParts.write(json.name("detail_parts"), DetailParts.of(raised.kind(), detail));
         json.field("created", Times.format(raised.created()));
         json.field("status", raised.note() == null ? "open" : "closed");
         if (raised.note() != null) json.field("note", raised.note());

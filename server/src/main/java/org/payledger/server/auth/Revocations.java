@@ -195,7 +195,8 @@ final class Revocations {
                                 .unavailable("two nodes' clocks differ, and nothing shows which is right; correct the"
                                         + " wrong one of those that `payledger status` names, or start the nodes that are down");
                     }
-                    throw Problem.unavailable("this node reaches too few shards to tell whether the key is revoked");
+                    throw Problem.unavailable("the ledger is unavailable: this node reaches too few shards to check"
+                            + " API keys; `payledger status` with the root key shows what is down");
                 });
     }
 

@@ -70,9 +70,9 @@ public final class StatusCommand implements Callable<Integer> {
                         .toList());
         JsonNode traffic = status.path("traffic");
         JsonNode exceptions = status.path("open_exceptions");
-        output.out().printf("%n%,d payments/s, p50 %.1f ms, p99 %.1f ms. Open exceptions: %s.%n",
-                traffic.path("payments_per_second").asLong(),
-                traffic.path("p50_ms").asDouble(), traffic.path("p99_ms").asDouble(),
+        double p99 = traffic.path("p99_ms").asDouble();
+        output.out().printf("%n%,d payments/s%s. Open exceptions: %s.%n", traffic.path("payments_per_second").asLong(),
+                p99 == 0 ? "" : ", p50 %.1f ms, p99 %.1f ms".formatted(traffic.path("p50_ms").asDouble(), p99),
                 exceptions.isNumber() ? exceptions : "unknown");
         JsonNode audit = status.path("audit");
         output.out().printf("The audit is %.1f s behind. Findings: %d.%n", audit.path("lag_seconds").asDouble(),

@@ -276,6 +276,33 @@ class ConsoleTest extends ConsoleScript {
     }
 
     @Test
+    void cutsNoAmountBesideALongMerchantsId() {
+        String shop = "m".repeat(64);
+        List.of(shop, "long-b").forEach(id -> client.createAccount(NewAccount.merchant(id, "HUF")).join().orThrow());
+        search(client.payForId("long-cart", NewPayment.byCard("acme",
+                List.of(new Split(shop, 123_456_789, 12_345), new Split("long-b", 400, 0)), "HUF")).join().orThrow());
+        await("//h2[.='Splits']");
+        assertThat(browser.executeScript(
+                "return [...document.querySelectorAll('.table')].filter(one => one.scrollWidth > one.clientWidth).length"))
+                .as("tables that are wider than their cards").isEqualTo(0L);
+    }
+
+    @Test
+    void callsAnOutageOne() {
+        browser.executeScript("""
+                const real = fetch;
+                window.fetch = async (url, options) => {
+                  if (url !== '/v1/status') return real(url, options);
+                  const status = await (await real(url, options)).json();
+                  return Response.json({...status, traffic: {payments_per_second: 0, p50_ms: 0, p99_ms: 0},
+                      shards: status.shards.map(shard => ({...shard, leader: null}))});
+                };
+                """);
+        await("//p[starts-with(., 'outage')]");
+        assertThat(text()).doesNotContain("0.0 ms");
+    }
+
+    @Test
     void showsAKeyThatIsANumberAsItIs() {
         String detail = "the charge belongs to 1001, and is now said to belong to 1002";
         browser.executeScript(
