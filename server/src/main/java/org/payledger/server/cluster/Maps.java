@@ -164,7 +164,7 @@ public final class Maps {
             unsupported.complete("node " + node + " runs an earlier release, below cluster version "
                     + ClusterVersions.THIS_RELEASE.oldest()
                     + ", which this release cannot serve beside. Stop every node before"
-                    + " you start this release on any, or first upgrade to 0.5.0 and finalize that");
+                    + " you start this release on any, or first upgrade to 0.7.0 and finalize that");
         }
     }
 

@@ -22,7 +22,7 @@ import org.payledger.net.NettyLoops;
 import org.payledger.net.NettySockets;
 import org.payledger.net.Service;
 
-/** Node 0 starts with a map of cluster version 4. Tools' {@code EarlierReleasesTest} takes whole clusters on from there. */
+/** Node 0 starts with a map of cluster version 6. Tools' {@code EarlierReleasesTest} takes whole clusters on from there. */
 class FullStopTest {
     /** As release 0.4.0 sent it. */
     record OldPong(long clockMicros, long mapVersion, int clusterVersion, List<Integer> fitToLead, boolean warm,
@@ -31,12 +31,13 @@ class FullStopTest {
     @AutoClose
     private final NettyLoops loops = new NettyLoops(1, Duration.ZERO);
     private final Map<Integer, Address> addresses = new ConcurrentHashMap<>();
-    private final Maps maps = new Maps(Clusters.founded(3, 3, 2, 3).atClusterVersion(4));
+    private final Maps maps = new Maps(Clusters.founded(3, 3, 2, 3).atClusterVersion(6));
 
-    @Test
-    void aNodeGivesUpBesideAPeerAtVersion4() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {4, 5, 6})
+    void aNodeGivesUpBesideAPeerAtAnUnservedVersion(int version) throws IOException {
         startPeer(1, Maps.NO_VERSION);
-        startPeer(2, 4);
+        startPeer(2, version);
         askPeers();
         assertThat(maps.unsupported().getNow("")).contains("node 2 runs an earlier release", "Stop every node");
     }
@@ -48,13 +49,13 @@ class FullStopTest {
         assertThat(maps.unsupported()).isNotDone();
         assertThat(FullStop.problems(maps)).singleElement().asString().contains("serves nothing");
         assertThat(maps.statedVersion()).isEqualTo(Maps.NO_VERSION);
-        assertThat(maps.clusterVersion()).isEqualTo(5);
+        assertThat(maps.clusterVersion()).isEqualTo(7);
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {5, 6, 7})
+    @ValueSource(ints = {7, 8})
     void aNodeWithAnEmptyDiskTakesItsClustersVersionThoughAnotherHasYetToHearOfIt(int version) throws IOException {
-        startPeer(1, 4);
+        startPeer(1, 6);
         startPeer(2, version);
         askPeers();
         assertThat(maps.unsupported()).isNotDone();
@@ -62,7 +63,7 @@ class FullStopTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"4, false, false", "5, true, true", "6, true, false", "7, false, false"})
+    @CsvSource({"4, false, false", "5, false, false", "6, false, false", "7, true, false", "8, false, false"})
     void anEarlierReleaseTakesPartOnlyAtVersionsThatItServes(int version, boolean last, boolean lastButOne) {
         var at = new Maps(maps.current().atClusterVersion(version));
         assertThat(List.of(at.servesBeside(1), at.servesBeside(2))).containsExactly(last, lastButOne);
@@ -70,7 +71,7 @@ class FullStopTest {
 
     @Test
     void aFinalizedNodeGoesOnWhenAPeerAtVersion4Wakes() {
-        maps.offer(maps.current().atClusterVersion(7).published());
+        maps.offer(maps.current().atClusterVersion(8).published());
         maps.heardOf(1, 4);
         assertThat(maps.unsupported()).isNotDone();
         assertThat(maps.isFinalized()).isTrue();

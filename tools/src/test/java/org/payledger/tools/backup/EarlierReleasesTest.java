@@ -51,7 +51,7 @@ import tools.jackson.databind.node.ObjectNode;
 @Timeout(180)
 class EarlierReleasesTest {
     /** The cluster version of each release that needs no full stop. */
-    private static final Map<String, Integer> ROLLING = Map.of("0.5.0", 5, "0.6.0", 6, "0.7.0", 7);
+    private static final Map<String, Integer> ROLLING = Map.of("0.7.0", 7);
 
     @TempDir
     Path root;
@@ -83,7 +83,7 @@ class EarlierReleasesTest {
                 assertThat(finalized.status()).as("%s", finalized).isZero();
                 assertHolds(urls, archive.apiKey(), archive);
             }
-            assertThat(versionOf(urls, cluster)).isEqualTo(7);
+            assertThat(versionOf(urls, cluster)).isEqualTo(8);
             pay(urls, archive.apiKey());
             assertThat(statusOf(urls, archive.revokedApiKey())).isEqualTo(401);
             LedgerClient admin = client(urls, cluster.apiKey());
@@ -99,7 +99,7 @@ class EarlierReleasesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.3.0-killed.zip", "0.4.0-killed.zip"})
+    @ValueSource(strings = {"0.3.0-killed.zip", "0.4.0-killed.zip", "0.5.0-killed.zip", "0.6.0-killed.zip"})
     void aNodeExitsBesideARunningOldReleaseAndChangesNoData(String name) throws Exception {
         ReleaseArchive.unpack(ReleaseArchive.DIRECTORY.resolve(name), root);
         LocalCluster cluster = new LocalCluster(root.resolve("cluster"));

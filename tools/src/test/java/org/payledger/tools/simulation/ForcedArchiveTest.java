@@ -177,15 +177,6 @@ final class ForcedArchiveTest {
     }
 
     @Test
-    void anArchiveIsNotMovedBeforeAnUpgradeIsFinalized() {
-        try (var early = new ArchiveScript(Plan.beforeFinalizing(), 6)) {
-            assertThatThrownBy(() -> early.setArchive(0, MOVED)).hasMessageContaining("cluster finalize");
-            early.script.change(0, map -> map.atClusterVersion(7));
-            early.setArchive(0, MOVED);
-        }
-    }
-
-    @Test
     void anArchiveThatTheClusterCameBackToCountsOnlyOnceItHasCaughtUp() throws IOException {
         archive.setArchive(0, MOVED);
         script.runFor(2);

@@ -116,14 +116,6 @@ final class JoiningTest {
     }
 
     @Test
-    void noTokenIsMadeBeforeFinalizing() {
-        try (var script = new Script(1, Plan.beforeFinalizing())) {
-            assertThat(done(script, script.node(0).tokens().issue("token", 1, "")).exceptionNow())
-                    .hasMessageContaining("cluster finalize");
-        }
-    }
-
-    @Test
     void everyMachineIsReplacedInTurnAndTheOldOnesAreRemoved() {
         try (var script = new Script(1)) {
             script.callers.await(new OpenAccount("ann", "customer", "USD", 70, 0));

@@ -14,7 +14,7 @@ public enum RuleVersion {
     /** What a new cluster starts at, and what finalizing an upgrade to this release switches on. */
     public static final RuleVersion LATEST = values()[values().length - 1];
     /** This release replays the logs of earlier rules, but serves no cluster that still writes them. */
-    public static final RuleVersion OLDEST_SERVED = V0_5;
+    public static final RuleVersion OLDEST_SERVED = V0_7;
     private static final int FIRST_NUMBER = 2;
 
     /** @param what names the thing that has the number, for when it is that of a later release */
