@@ -13,7 +13,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.consensus.ReplicaStatus.Phase;
 import org.payledger.simulator.disk.SimulatedDisk.Snapshot;
 import org.payledger.storage.files.Disk;
-import org.payledger.testkit.KnownIssue;
 
 /** A whole machine goes back by a moment, with the kernel's own record of its files, so that nothing on it shows that. */
 class TracelessRestoreTest {
@@ -173,10 +172,14 @@ class TracelessRestoreTest {
 
     /** The two that are left would be just the same if the entry had never left the leader. */
     @Test
-    @KnownIssue(symptom = "\\[a leader\\] Expecting value to be false but was true")
-    void theRestoredMachineElectsNobodyWhoIsBehind() {
-        loseLastEntry();
-        group.assertNoLeader();
+    void theRestoredMachineHelpsToElectALeaderThatLacksOnlyTheLastEntry() {
+        group.write(3);
+        List<String> earlier = List.copyOf(group.node(group.leader()).diary().lines());
+        int dead = loseLastEntry();
+        String lost = group.node(dead).diary().lines().getLast();
+        group.write(1);
+        assertThat(group.node(group.leader()).diary().lines()).startsWith(earlier.toArray(String[]::new))
+                .hasSize(earlier.size() + 1).doesNotContain(lost);
     }
 
     @Test

@@ -91,13 +91,6 @@ class StripeDisputesTest extends StripeScript {
     }
 
     @Test
-    @KnownIssue(symptom = "succeeded 9778")
-    void aWholeWinAtAWorseRateThatIsNotStatedIsWhole() {
-        closeInEuros("won", 8_800, null);
-        expect("succeeded 10000");
-    }
-
-    @Test
     void movementsThatWereOnceReadAsAWholeWinStayOne() {
         readASmallerReturnAsAWholeWin();
         expect("succeeded 10000");

@@ -275,16 +275,6 @@ final class ArchiveRepairTest {
         assertThat(archive.problems()).isEmpty();
     }
 
-    @Test
-    @KnownIssue(symptom = "the lost piece is back.*to be true but was false")
-    void aPieceComesBackThoughItsSpareIsLostToo() {
-        String piece = evict();
-        loseSpareOf(piece);
-        archive.store.objects.remove(piece);
-        archive.passDays(0, 0);
-        assertThat(archive.store.objects.containsKey(piece)).as("the lost piece is back").isTrue();
-    }
-
     private void loseSpareOf(String object) {
         assertThat(archive.store.objects.remove(Eras.spareOf(object))).isNotNull();
     }

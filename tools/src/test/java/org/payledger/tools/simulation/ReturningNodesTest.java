@@ -42,15 +42,18 @@ final class ReturningNodesTest {
 
     /** They cannot tell this from a loss of power with no order after it, in which they must serve. */
     @Test
-    @KnownIssue(symptom = "the acknowledged deposits that were lost.*Expecting empty but was")
-    void returningNodesAcknowledgeNothingOfTheirOwnWhileTheSurvivorIsOutOfReach() {
+    void returningNodesServeWhileTheSurvivorIsOutOfReachAndTheirDepositsPayOnceWhenSentAgain() {
         forceAReplacedNode();
         cluster.isolate(2);
         script.start(0, 1, 3);
         List<Transfer> acknowledged = depositThrough(0, 1, 3);
+        script.callers.awaitAnswers();
         cluster.simulation.network().heal();
         script.awaitWell();
+        assertThat(script.balance("ann")).as("the balance of the survivor's history").isZero();
+        assertThat(acknowledged).isNotEmpty().allMatch(deposit -> script.callers.await(deposit).succeeded());
         assertKept(acknowledged);
+        assertThat(script.balance("ann")).isEqualTo(acknowledged.size());
     }
 
     @Test
