@@ -244,7 +244,8 @@ final class Connection implements Transport.Receiver {
         credential = guard.credentialOf(exchange.head(), credential);
         exchange.credential = credential;
         exchange.caller = credential.key();
-        if (credential.allows(exchange.endpoint.route()) && current) {
+        // A key that may have been revoked has no role to be judged by.
+        if (current && credential.allows(exchange.endpoint.route())) {
             recognize();
             return;
         }

@@ -78,7 +78,7 @@ final class Guard {
                 : authenticator.lookFor(doubted.key);
         return search.handleAsync((_, failure) -> {
             Credential now = judge(doubted.header, doubted.key);
-            if (failure != null && !(mayReadStatus(doubted.key, exchange) && now.allows(route)))
+            if (failure != null && !(mayReadStatus(doubted.key, exchange) && now.granted.includes(route.permission())))
                 throw Problem.of(failure);
             if (!now.allows(route)) throw Problem.unauthorized("the API key in Authorization is not valid");
             return true;

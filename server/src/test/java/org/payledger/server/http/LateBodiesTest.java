@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.payledger.testkit.KnownIssue;
 
 /** What happens to an API key between a request's head and its body. */
 @Timeout(30)
@@ -61,12 +60,18 @@ class LateBodiesTest extends ServerFixture implements Authenticator {
     }
 
     @Test
-    @KnownIssue(symptom = "expected: 503 but was: 403")
     void aKeyThatCannotBeConfirmedIsNotJudgedByItsRole() {
         role = Permission.READ;
         current = false;
         search = CompletableFuture.failedFuture(Problem.unavailable("no shard answers"));
         assertThat(sendHead().read().status()).isEqualTo(503);
+    }
+
+    @Test
+    void aKeyIsJudgedByItsRoleOnceItHasBeenConfirmed() {
+        role = Permission.READ;
+        current = false;
+        assertThat(sendHead().read().status()).isEqualTo(403);
     }
 
     @Test
