@@ -113,7 +113,8 @@ public final class Shard {
         state.fences.beginEntry();
         long time = state.jumps.timeOfEntry(leaderClockMicros, stopwatch);
         leaveFor(time);
-        if (hadVersion7 && !state.header.ageing.watchedUntil(stopwatch)) state.holds.noteStop(time);
+        boolean notesStops = hadVersion7 || state.header.follows(RuleVersion.V0_8);
+        if (notesStops && !state.header.ageing.watchedUntil(stopwatch)) state.holds.noteStop(time);
         state.holds.enter(stopwatch, time);
         state.header.ageing.enter(stopwatch, state.header.clock, time);
         arriveAt(time);

@@ -14,6 +14,7 @@ import org.payledger.ledger.shard.recovery.LostClaims;
 import org.payledger.ledger.shard.state.Header;
 import org.payledger.ledger.shard.state.ResendingGate;
 import org.payledger.ledger.shard.state.RowKeys;
+import org.payledger.ledger.shard.time.UncheckedStops;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
@@ -57,6 +58,7 @@ public final class RestoredShard {
             LostClaims.noteRestore(store, timeMicros);
             boolean isFinalized = clusterVersion >= Gateway.VERSION_7;
             if (isFinalized) ResendingGate.beginIn(store);
+            if (isFinalized) UncheckedStops.noteRestore(store, rules);
             if (shard == 0) {
                 turnApiKeysOff(store, revoked, isFinalized);
                 // Forced quorums are counted from 0 again, so this would pass for the next one's.

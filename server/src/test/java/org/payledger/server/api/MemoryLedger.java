@@ -257,7 +257,7 @@ public class MemoryLedger {
         replica.apply(frameOf(new Command.EndBackfill(0)), false);
     }
 
-    static byte[] frameOf(Command command) {
+    public static byte[] frameOf(Command command) {
         Encoder frame = new Encoder(32);
         Frames.start(frame);
         Frames.COMMANDS.write(frame, command);

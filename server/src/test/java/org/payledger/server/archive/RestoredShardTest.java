@@ -14,16 +14,24 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.codec.Codec;
+import org.payledger.ledger.model.AccountDefinition;
+import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Register;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Resending;
+import org.payledger.ledger.protocol.UncheckedStop;
 import org.payledger.ledger.shard.Shard;
+import org.payledger.ledger.shard.state.Registers;
 import org.payledger.ledger.shard.state.RowKeys;
+import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.ledger.shard.state.Stopwatch;
 import org.payledger.ledger.store.Table;
+import org.payledger.server.api.MemoryLedger;
 import org.payledger.server.auth.KeyTable;
 import org.payledger.server.auth.Rescue;
 import org.payledger.storage.DurableStore;
@@ -52,6 +60,33 @@ final class RestoredShardTest {
         try (DurableStore store = open("new")) {
             store.restore(cut);
             assertThat(enter(store, asOf + TimeUnit.DAYS.toMicros(30))).isEqualTo(asOf + 1);
+        }
+    }
+
+    /** The new cluster's first entry may be of cluster version 7, which notes no stop after earlier rules. */
+    @ParameterizedTest
+    @EnumSource(names = {"V0_5", "V0_6", "V0_7"})
+    void holdsOfAnyReleasesBackupWaitForACheckOfTheClocks(RuleVersion old) throws IOException {
+        long lastRecord;
+        Path cut = root.resolve("cut");
+        try (DurableStore store = open("old")) {
+            Shard shard = new Shard(0, RULES, SlotMap.even(1), store);
+            shard.begin(old, LAST_ENTRY, new Stopwatch(1, 0), 0);
+            shard.apply(MemoryLedger.frameOf(new Command.Create(
+                    new AccountDefinition("ann", AccountKind.CUSTOMER, "USD", 10, 0), List.of())), false);
+            shard.end();
+            lastRecord = store.lastPosition();
+            store.export(cut).join();
+        }
+        RestoredShard.prepare(0, 1, cut, RULES, LAST_ENTRY + 1, 7, List.of(), _ -> {}, random);
+
+        try (DurableStore store = open("new")) {
+            store.restore(cut);
+            Shard shard = new Shard(0, RULES, SlotMap.even(1), store);
+            shard.begin(RuleVersion.V0_7, LAST_ENTRY + 2, new Stopwatch(2, 0), 0);
+            shard.end();
+            assertThat(UncheckedStop.in(new Registers(store).get(UncheckedStop.REGISTER)))
+                    .isEqualTo(new UncheckedStop(lastRecord, old == RuleVersion.V0_7 ? 1 : 0));
         }
     }
 

@@ -4,13 +4,16 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Register;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.protocol.UncheckedStop;
 import org.payledger.ledger.shard.state.Ageing;
+import org.payledger.ledger.shard.state.GuardedStore;
 import org.payledger.ledger.shard.state.Header;
 import org.payledger.ledger.shard.state.Registers;
+import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.ledger.store.Store;
 
 /**
@@ -29,6 +32,13 @@ public final class UncheckedStops {
         registers = new Registers(store);
         this.header = header;
         register = registers.get(UncheckedStop.REGISTER);
+    }
+
+    /** Prepares a backup's rows, if its rules are so old that the next log entry may not {@link #note} the stop. */
+    public static void noteRestore(Store rows, LedgerRules rules) {
+        var store = new GuardedStore(rows);
+        var header = new Header(store, rules);
+        if (!header.follows(RuleVersion.V0_7)) new UncheckedStops(store, header).note(0, header.clock, store.lastPosition());
     }
 
     public Reply set(Command.SetRegister command) {
