@@ -1,9 +1,14 @@
 package org.payledger.ledger.model;
 
-/** What an order does if an account has too little, in place of being refused. They are stored by ordinal. */
+/** What an order does if an account has too little, if that is not its usual way. They are stored by ordinal. */
 public enum IfShort {
     /** The account borrows what it lacks from {@code owed:}. */
     OWE,
     /** A transfer moves what there is. */
-    MOVE_LESS
+    MOVE_LESS,
+    /**
+     * A refund is refused even if the processor has reported it, since its sender may make no debts. It is no part of the
+     * request, so no fingerprint and no record has it. Cluster version 8 brought it.
+     */
+    REFUSE
 }

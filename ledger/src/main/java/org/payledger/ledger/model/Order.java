@@ -205,6 +205,16 @@ public sealed interface Order {
         public Refund {
             Checks.requireAmount(amount, 1, "amount");
         }
+
+        /** The same request, from a sender who may make no debts. */
+        public Refund makingNoDebt() {
+            return new Refund(payment, refund, amount, metadata, IfShort.REFUSE, merchant);
+        }
+
+        @Override
+        public Refund asFirstSent() {
+            return ifShort == IfShort.REFUSE ? new Refund(payment, refund, amount, metadata, null, merchant) : this;
+        }
     }
 
     /** Posts the opposite of a transfer or a transaction of several legs. */

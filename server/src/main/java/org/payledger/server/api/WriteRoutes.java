@@ -13,6 +13,7 @@ import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.TransactionId;
+import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.server.http.Fields;
 import org.payledger.server.http.Json;
 import org.payledger.server.http.Permission;
@@ -108,8 +109,7 @@ final class WriteRoutes {
     private void submit(Orders kind, String id, String spelt, IdempotencyKey key, Fields body, Answers answers,
             int item) {
         Gateway gateway = answers.request.gateway();
-        Order order = kind.read(body, id, gateway.ids());
-        if (order instanceof Order.Refund refund && refund.ifShort() != null) answers.request.require(Permission.WRITE);
+        Order order = withinRole(kind.read(body, id, gateway.ids()), answers.request);
         gateway.requireSwitchedOn(Order.class, order);
         if (kind == Orders.PAYMENT) answers.timed = traffic;
         Submitter attempt = new Attempt(answers, item,
@@ -126,6 +126,13 @@ final class WriteRoutes {
             answers.requireNoSilence(() -> gateway.calls.shardOf(KeyHash.of(Hashes.sha256(), key.text()).slot()));
             submitAny(gateway, key, forms, attempt);
         });
+    }
+
+    /** A debt makes spendable money. Only the payment's shard can tell whether a refund would make one. */
+    private static Order withinRole(Order order, Request request) {
+        if (!(order instanceof Order.Refund refund) || request.has(Permission.WRITE)) return order;
+        if (refund.ifShort() != null) request.require(Permission.WRITE);
+        return request.gateway().clusterVersion() >= RuleVersion.V0_8.number() ? refund.makingNoDebt() : refund;
     }
 
     /** Goes on to the next form of an order for as long as the key turns out to be bound to another. */

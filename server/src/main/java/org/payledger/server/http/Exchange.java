@@ -147,9 +147,8 @@ final class Exchange implements Request, Admission.Waiter, BiConsumer<Response, 
     }
 
     @Override
-    public void require(Permission needed) {
-        if (credential == null || !connection.loop.guard().grantedTo(credential).includes(needed))
-            throw needed.lacking();
+    public boolean has(Permission permission) {
+        return credential != null && connection.loop.guard().grantedTo(credential).includes(permission);
     }
 
     @Override

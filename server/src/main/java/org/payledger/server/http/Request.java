@@ -14,7 +14,11 @@ public sealed interface Request permits Exchange {
     String parameter();
 
     /** Throws a 403 unless the caller has more than its route asks for, as some bodies and items need. */
-    void require(Permission needed);
+    default void require(Permission needed) {
+        if (!has(needed)) throw needed.lacking();
+    }
+
+    boolean has(Permission permission);
 
     /** The query, which may hold only the parameters named. */
     Query query(String... known);

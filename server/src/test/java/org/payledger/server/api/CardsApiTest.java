@@ -102,6 +102,55 @@ class CardsApiTest {
         assertThat(figures("m")).containsExactly(0L, 0L, 90L, -90L);
     }
 
+    /** The processor has reported a refund of 400, which both sellers bear, and n has been paid out since. */
+    private String refundOfAPaidOutSeller() {
+        String id = write("/v1/payments", "{'processor':'acme','amount':1000,'currency':'USD','splits':["
+                + "{'merchant':'m','amount':500,'fee':0},{'merchant':'n','amount':500,'fee':0}]}").text("id");
+        notify("'type':'refund.succeeded','payment':'" + id + "','refund':'re','amount':400");
+        write("/v1/transfers", "{'from':'n','to':'funding:USD','amount':300,'currency':'USD'}");
+        return "{'payment':'" + id + "','refund':'re','amount':400,'merchant':'n'}";
+    }
+
+    private Answer refundAsCheckout(String key, String body) {
+        String secret = node.post("/v1/api_keys", "{'name':'checkout','role':'payments'}").text("secret");
+        return node.call("POST", "/v1/refunds", json(body), bearer(secret), "Idempotency-Key: " + key);
+    }
+
+    @Test
+    void onlyAKeyThatMayMakeDebtsMovesAReportedRefundToAPaidOutSeller() {
+        String refund = refundOfAPaidOutSeller();
+        assertThat(refundAsCheckout("first", refund).status()).isEqualTo(402);
+        assertThat(figures("m")).containsExactly(300L, 0L, 0L, 300L);
+        assertThat(figures("n")).containsOnly(0L);
+
+        Answer moved = node.keyed("/v1/refunds", "second", refund);
+        assertThat(figures("m")).containsExactly(500L, 0L, 0L, 500L);
+        assertThat(figures("n")).containsExactly(0L, 0L, 200L, -200L);
+        assertThat(refundAsCheckout("second", refund).body()).isEqualTo(moved.body());
+    }
+
+    @Test
+    void aCheckoutsKeyMovesAReportedRefundToASellerWhoHasTheFunds() {
+        String refund = refundOfAPaidOutSeller();
+        write("/v1/transfers", "{'from':'funding:USD','to':'n','amount':200,'currency':'USD'}");
+        Answer moved = refundAsCheckout("only", refund);
+        assertThat(moved.status()).isEqualTo(201);
+        assertThat(figures("n")).containsOnly(0L);
+        assertThat(node.keyed("/v1/refunds", "only", refund).body()).isEqualTo(moved.body());
+    }
+
+    @Test
+    void aRefundIsFoundByItsGeneratedIdAfterTheProcessorHasReportedItUnderItsOwn() {
+        String id = write("/v1/payments", CARD).text("id");
+        String generated = write("/v1/refunds", "{'payment':'" + id + "','amount':100}").text("id");
+        notify("'type':'refund.succeeded','payment':'" + id + "','refund':'theirs','amount':100");
+        for (String refund : List.of(generated, "theirs")) {
+            assertThat(node.get("/v1/payments?refund=" + refund).json().at("/data/0/id").asString("")).as(refund)
+                    .isEqualTo(id);
+        }
+        assertThat(node.get("/v1/payments?refund=re_" + "0".repeat(32)).json().path("data")).isEmpty();
+    }
+
     @Test
     void aNoticeThatNamesACardsHoldWaitsForItsCaptureWithSplits() {
         String hold = write("/v1/holds",

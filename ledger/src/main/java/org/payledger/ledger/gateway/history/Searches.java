@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,8 @@ import org.payledger.ledger.protocol.Reply;
 public final class Searches {
     private static final Comparator<Recorded> ORDER = Comparator.comparingLong(Recorded::time)
             .thenComparingInt(Recorded::shard).thenComparingLong(Recorded::position);
+    /** A request with no id gives way to the notice that is taken for it, so its payment need not show this id any more. */
+    private static final Pattern GENERATED_ID = Pattern.compile("re_[0-9a-f]{32}");
 
     /** The last row that has been looked at, the list's {@linkplain Traces trace}, and whether it is one of payments. */
     private record Cursor(SearchBy by, String text, long asOf, int shards, long time, int shard, long position,
@@ -57,7 +60,7 @@ public final class Searches {
                 .thenCompose(from -> page(from, limit, row -> reference.equals(row.cause().reference())));
     }
 
-    /** Payments as they are now. By charge or refund, those that show it now. */
+    /** Payments as they are now. By charge or refund, those that show it now, or for which it was generated. */
     public CompletableFuture<PaymentList> payments(SearchBy by, String text, @Nullable String cursor, int limit) {
         if (by == SearchBy.REFUND && !isAtVersion7.getAsBoolean())
             throw new Unavailable("refunds are indexed only once an operator has run `payledger cluster finalize`",
@@ -86,7 +89,8 @@ public final class Searches {
             case REFERENCE -> true;
             case CHARGE -> Stream.ofNullable(payment.view().charge()).anyMatch(bound -> bound.id().equals(text));
             case REFUND -> payment.view().lines().stream().anyMatch(line -> line.fact().type().isRefund()
-                    && (line.fact().id().equals(text) || line.processorId().equals(text)));
+                    && (line.fact().id().equals(text) || line.processorId().equals(text)
+                            || GENERATED_ID.matcher(text).matches()));
         };
     }
 

@@ -263,15 +263,17 @@ public final class Payments {
             // Earlier versions left a notice with such a request, once it stood in for one.
             if (moves && !tried.isEmpty() && !version7) return Reply.Refused.of(Refusal.Reason.REFUND_EXISTS);
         }
-        boolean mayOwe = order.ifShort() == IfShort.OWE || (version7 && !tried.isEmpty() && !moves);
+        boolean makesNoDebt = order.ifShort() == IfShort.REFUSE;
+        boolean mayOwe = order.ifShort() == IfShort.OWE || (version7 && !tried.isEmpty() && !moves && !makesNoDebt);
         Function<String, Debit> debits = account -> {
             if (mayOwe) return Debit.FORCED;
             if (terms.splitOf(account) >= 0) return Debit.REFUND;
-            return version7 && account.equals(Accounts.fees(terms.currency())) ? Debit.FEE : Debit.FORCED;
+            if (version7 && account.equals(Accounts.fees(terms.currency()))) return Debit.FEE;
+            return makesNoDebt ? Debit.REFUND : Debit.FORCED;
         };
         Reply reply = advance(payment, draft, after, Baseline.BEFORE, debits.compose(Account::id),
                 (earlier, pending) -> new Cause.Refund(earlier, id, order.amount(), order.metadata(), pending,
-                        order.ifShort(), order.merchant()),
+                        order.asFirstSent().ifShort(), order.merchant()),
                 evidence);
         if (mayOwe || (terms.splits().size() == 1 && !version7)) return reply;
         return postings.turns.tried(new Rank(claimTime, key.digest().low()),
