@@ -32,6 +32,11 @@
     <maven.compiler.release>25</maven.compiler.release>
     <!-- For tests and the nodes that they start, which mostly end before the optimising JIT would pay for itself. -->
     <test.jit>-XX:TieredStopAtLevel=1</test.jit>
+    <!-- One JVM for every eight cores, so that a test of faults has cores to spare beside the others. -->
+    <test.forks>0.125C</test.forks>
+    <!-- With these two, ./check divides the tests into parts. -->
+    <test.within>org</test.within>
+    <test.without>none</test.without>
   </properties>
 
   <dependencyManagement>
@@ -209,6 +214,7 @@
         <artifactId>maven-jar-plugin</artifactId>
         <version>3.5.1</version>
         <configuration>
+          <skipIfEmpty>true</skipIfEmpty>
           <archive>
             <manifest><addDefaultImplementationEntries>true</addDefaultImplementationEntries></manifest>
           </archive>
@@ -218,8 +224,17 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <!-- One JVM for every eight cores, so that a test of faults has cores to spare beside the others. -->
-          <forkCount>0.125C</forkCount>
+          <forkCount>${test.forks}</forkCount>
+          <includes>
+            <include>${test.within}/**/Test*</include>
+            <include>${test.within}/**/*Test</include>
+            <include>${test.within}/**/*Tests</include>
+            <include>${test.within}/**/*TestCase</include>
+          </includes>
+          <excludes>
+            <exclude>**/*$*</exclude>
+            <exclude>${test.without}/**</exclude>
+          </excludes>
           <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow ${test.jit}</argLine>
           <environmentVariables><PAYLEDGER_JAVA_OPTS>${test.jit}</PAYLEDGER_JAVA_OPTS></environmentVariables>
         </configuration>
