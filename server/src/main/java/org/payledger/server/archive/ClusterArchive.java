@@ -47,7 +47,7 @@ public record ClusterArchive(ObjectStore store, String cluster) {
     public static List<ClusterArchive> in(ObjectStore store) throws IOException {
         List<ClusterArchive> all = new ArrayList<>();
         for (ObjectStore.Listed each : store.list("")) {
-            if (each.isFolder() && each.name().startsWith(PREFIX) && isOwn(store.list(each.name())))
+            if (each.isFolder() && each.name().startsWith(PREFIX) && isOwn(store, each.name()))
                 all.add(new ClusterArchive(store, each.name().substring(PREFIX.length(), each.name().length() - 1)));
         }
         return all;
@@ -55,12 +55,26 @@ public record ClusterArchive(ObjectStore store, String cluster) {
 
     /** The cluster's id, if a store is that of one cluster's folder, which has this name. */
     public static @Nullable String clusterOf(String name, ObjectStore folder) throws IOException {
-        return name.startsWith(PREFIX) && isOwn(folder.list("")) ? name.substring(PREFIX.length()) : null;
+        return name.startsWith(PREFIX) && isOwn(folder, "") ? name.substring(PREFIX.length()) : null;
     }
 
     /** One that has lost its origin must not be passed over for an older cluster. */
-    private static boolean isOwn(List<ObjectStore.Listed> folder) {
-        return folder.stream().anyMatch(each -> each.name().equals(ORIGIN) || each.name().equals("shard-0/"));
+    private static boolean isOwn(ObjectStore store, String folder) throws IOException {
+        List<String> names = store.list(folder).stream().map(ObjectStore.Listed::name).toList();
+        return names.contains(ORIGIN) || (names.contains("shard-0/") && hasObject(store, folder + "shard-0/"));
+    }
+
+    /** A versioned bucket may go on listing folders whose objects have all been deleted. */
+    private static boolean hasObject(ObjectStore store, String folder) throws IOException {
+        for (ObjectStore.Listed each : store.list(folder)) {
+            if (!each.isFolder() || hasObject(store, folder + each.name())) return true;
+        }
+        return false;
+    }
+
+    /** See {@link ObjectStore#requireFit}. */
+    public void requireFitStore() throws IOException {
+        store.requireFit(folder() + "trial/");
     }
 
     public ShardArchive shard(int number) {

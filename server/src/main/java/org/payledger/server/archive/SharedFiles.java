@@ -5,7 +5,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.function.LongConsumer;
-import java.util.stream.Collectors;
 import org.payledger.server.objects.BadObject;
 import org.payledger.server.objects.ObjectStore;
 import org.payledger.storage.DamagedStore;
@@ -19,18 +18,17 @@ public record SharedFiles(ObjectStore store, String folder) {
         return new SharedFiles(store, "payledger-files/");
     }
 
-    /** Each file's size, by name. */
+    /** Each file's size, by name, but for those in cold storage. */
     public Map<String, Long> sizes() throws IOException {
-        return store.list(folder).stream()
-                .collect(Collectors.toMap(ObjectStore.Listed::name, ObjectStore.Listed::bytes));
+        return store.sizes(folder);
     }
 
-    /** Throws unless the {@link #sizes} have each of a checkpoint's files. */
-    void requireListed(Checkpoint checkpoint, Map<String, Long> sizes) throws BadObject {
+    /** Throws unless the {@link #sizes} have each of a checkpoint's files, or it has been thawed. */
+    void requireListed(Checkpoint checkpoint, Map<String, Long> sizes) throws IOException {
         for (Checkpoint.File file : checkpoint.files()) {
             Long size = sizes.get(file.name());
-            if (size == null) throw BadObject.missing(store, folder + file.name());
-            if (size != file.bytes()) throw damaged(file.name());
+            if (size == null) store.read(folder + file.name(), 1);
+            else if (size != file.bytes()) throw damaged(file.name());
         }
     }
 

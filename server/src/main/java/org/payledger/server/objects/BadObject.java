@@ -2,7 +2,7 @@ package org.payledger.server.objects;
 
 import java.io.IOException;
 
-/** An object is missing or damaged, so that trying again will not help. The message names it. */
+/** An object is missing, damaged or in cold storage, so that trying again will not help. The message names it. */
 public final class BadObject extends IOException {
     private final String object;
     private final String fault;
@@ -25,6 +25,10 @@ public final class BadObject extends IOException {
 
     public static BadObject brokenLink(ObjectStore store, String name) {
         return new BadObject(store.describe(name), "is a link to a missing file", true);
+    }
+
+    static BadObject cold(ObjectStore store, String name) {
+        return new BadObject(store.describe(name), "is in a cold storage class, and must be thawed to be read", false);
     }
 
     public static BadObject damaged(ObjectStore store, String name, String how) {

@@ -3,6 +3,7 @@ package org.payledger.server.objects;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.SeekableByteChannel;
 import java.nio.file.DirectoryNotEmptyException;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.payledger.storage.files.Disk;
 import org.payledger.storage.files.FileFailures;
+import org.payledger.storage.files.NamedOutputStream;
 
 /**
  * Objects as files under a directory, which several machines may have mounted. Each is written under another name first. A crash
@@ -68,10 +70,9 @@ public record DirectoryStore(Path root, boolean isGuest) implements ObjectStore 
         Path draft = draftOf(file);
         boolean created = true;
         try {
-            Disk.writeGradually(draft, new ByteArrayInputStream(bytes));
+            Disk.writeGradually(draft, Progress.of(new ByteArrayInputStream(bytes)));
             handOver(draft, 0644);
-            // Unlike a rename, a link never replaces a file, even over NFS.
-            Files.createLink(file, draft);
+            link(file, draft);
         } catch (FileAlreadyExistsException _) {
             created = false;
         } finally {
@@ -86,9 +87,10 @@ public record DirectoryStore(Path root, boolean isGuest) implements ObjectStore 
     public void upload(String name, Path source) throws IOException {
         Path file = root.resolve(name);
         Path draft = draftOf(file);
-        try (InputStream contents = Files.newInputStream(source)) {
+        try (InputStream contents = Progress.of(Files.newInputStream(source))) {
             FileFailures.naming(source, "reading it", () -> Disk.writeGradually(draft, contents));
             handOver(draft, 0644);
+            Progress.report();
             Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
         } finally {
             Files.deleteIfExists(draft);
@@ -98,8 +100,8 @@ public record DirectoryStore(Path root, boolean isGuest) implements ObjectStore 
 
     @Override
     public byte[] read(String name, long from, int mostBytes) throws IOException {
-        try (SeekableByteChannel file = Files.newByteChannel(root.resolve(name))) {
-            return Channels.newInputStream(file.position(from)).readNBytes(mostBytes);
+        try (SeekableByteChannel file = open(name)) {
+            return Progress.of(Channels.newInputStream(file.position(from))).readNBytes(mostBytes);
         } catch (NoSuchFileException _) {
             throw BadObject.missing(this, name);
         } catch (IOException e) {
@@ -110,7 +112,14 @@ public record DirectoryStore(Path root, boolean isGuest) implements ObjectStore 
     @Override
     public void download(String name, Path file) throws IOException {
         if (isAbsent(name)) throw BadObject.missing(this, name);
-        Files.copy(root.resolve(name), file, StandardCopyOption.REPLACE_EXISTING);
+        try (InputStream contents = Progress.of(Channels.newInputStream(open(name)))) {
+            Progress.report();
+            FileFailures.naming(root.resolve(name), "reading it", () -> {
+                try (OutputStream out = new NamedOutputStream(file)) {
+                    contents.transferTo(out);
+                }
+            });
+        }
     }
 
     @Override
@@ -120,6 +129,7 @@ public record DirectoryStore(Path root, boolean isGuest) implements ObjectStore 
         for (Path entry : Disk.list(root.resolve(folder))) {
             String name = entry.getFileName().toString();
             if (name.compareTo(after) <= 0 || (!before.isEmpty() && name.compareTo(before) >= 0)) continue;
+            Progress.report();
             try {
                 BasicFileAttributes found = Files.exists(entry)
                         ? Files.readAttributes(entry, BasicFileAttributes.class)
@@ -153,10 +163,37 @@ public record DirectoryStore(Path root, boolean isGuest) implements ObjectStore 
     /** {@link Files#notExists} would also say so of what lies behind a root that is no directory. */
     private boolean isAbsent(String name) throws IOException {
         try {
-            Files.newByteChannel(root.resolve(name)).close();
+            open(name).close();
             return false;
         } catch (NoSuchFileException _) {
             return true;
+        }
+    }
+
+    /** NFS remembers for up to a minute that a name was missing, unless its folder is opened. */
+    private SeekableByteChannel open(String name) throws IOException {
+        try {
+            return Files.newByteChannel(root.resolve(name));
+        } catch (NoSuchFileException _) {
+            Path reached = root;
+            for (Path part : root.getFileSystem().getPath(name)) {
+                Files.newByteChannel(reached).close();
+                reached = reached.resolve(part);
+            }
+            return Files.newByteChannel(reached);
+        }
+    }
+
+    /** Unlike a rename, a link never replaces a file, even over NFS. */
+    private void link(Path file, Path draft) throws IOException {
+        Progress.report();
+        try {
+            Files.createLink(file, draft);
+        } catch (FileAlreadyExistsException | NoSuchFileException e) {
+            throw e;
+        } catch (FileSystemException e) {
+            throw new IOException(root + " must be on a file system with hard links, and making one failed: "
+                    + FileFailures.describe(e), e);
         }
     }
 

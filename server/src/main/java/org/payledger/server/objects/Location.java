@@ -57,14 +57,19 @@ public record Location(String text) {
     /** It does not block. A bucket is reached as the {@code AWS_*} variables say. */
     public ObjectStore open() {
         Matcher bucket = S3.matcher(text);
-        if (!bucket.matches()) return new DirectoryStore(Path.of(text));
-        return new S3Store(bucket.group(1), bucket.group(2).isEmpty() ? "" : bucket.group(2).substring(1) + "/",
-                S3Store::byEnvironment);
+        if (!bucket.matches()) return openDirectory(false);
+        String prefix = bucket.group(2).isEmpty() ? "" : bucket.group(2).substring(1) + "/";
+        return new GuardedStore(new S3Store(bucket.group(1), prefix, S3Store::byEnvironment),
+                GuardedStore.Limits.BUCKET);
     }
 
     /** The same, for a command that writes where the nodes must go on writing. */
     public ObjectStore openAsGuest() {
-        return isBucket(text) ? open() : new DirectoryStore(Path.of(text), true);
+        return isBucket(text) ? open() : openDirectory(true);
+    }
+
+    private ObjectStore openDirectory(boolean isGuest) {
+        return new GuardedStore(new DirectoryStore(Path.of(text), isGuest), GuardedStore.Limits.DIRECTORY);
     }
 
     @Override

@@ -3,17 +3,25 @@ package org.payledger.server.objects;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * Objects by name, with {@code /} between folders. An object appears whole or not at all, and is durable when its write returns.
- * A write that fails may still take effect, even later. Reading an object that does not exist throws {@link BadObject}.
+ * A write that fails may still take effect, even later. Reading an object that does not exist, or is in cold storage,
+ * throws {@link BadObject}.
  */
 public interface ObjectStore extends AutoCloseable {
     /**
      * @param name within its folder. A folder's ends with {@code /}, and it has no size or date
      * @param modifiedMillis by the store's own clock
+     * @param isCold whether it is in a storage class from which it can be read only while it is thawed
      */
-    record Listed(String name, long bytes, long modifiedMillis) {
+    record Listed(String name, long bytes, long modifiedMillis, boolean isCold) {
+        public Listed(String name, long bytes, long modifiedMillis) {
+            this(name, bytes, modifiedMillis, false);
+        }
+
         public boolean isFolder() {
             return name.endsWith("/");
         }
@@ -55,6 +63,18 @@ public interface ObjectStore extends AutoCloseable {
     default List<Listed> list(String folder) throws IOException {
         return list(folder, "");
     }
+
+    /** The size of each of a folder's objects that counts as a copy, by name. One in cold storage does not. */
+    default Map<String, Long> sizes(String folder) throws IOException {
+        return list(folder).stream().filter(each -> !each.isCold())
+                .collect(Collectors.toMap(Listed::name, Listed::bytes));
+    }
+
+    /**
+     * Tries what this interface promises and only a server can keep: a second creation fails, and listings go by name. It may leave
+     * a few small objects in a folder, which is for nothing else.
+     */
+    default void requireFit(String folder) throws IOException {}
 
     /** Deletes an object or an empty folder, if it exists. */
     void delete(String name) throws IOException;

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -26,9 +27,12 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.InvalidObjectStateException;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.ObjectStorageClass;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.S3Object;
 import software.amazon.awssdk.utils.Md5Utils;
 
 /** Objects under a prefix of a bucket. No request carries more than one part of a file, so each has a short time limit. */
@@ -44,6 +48,11 @@ public final class S3Store implements ObjectStore {
     private static final Duration ATTEMPT = Duration.ofSeconds(60);
     private static final int PRECONDITION_FAILED = 412;
     private static final int RANGE_NOT_SATISFIABLE = 416;
+    /** A timeout, a conflict of two conditional writes, throttling, and the server's passing failures. */
+    private static final Set<Integer> TRY_AGAIN = Set.of(408, 409, 429, 500, 502, 503, 504);
+    private static final Set<ObjectStorageClass> COLD = Set.of(ObjectStorageClass.GLACIER,
+            ObjectStorageClass.DEEP_ARCHIVE);
+    private static final List<String> TRIAL = List.of("1", "2", "3", "4", "5", "6", "7", "8");
 
     private final String bucket;
     private final String prefix;
@@ -108,6 +117,7 @@ public final class S3Store implements ObjectStore {
                     ResponseBytes<GetObjectResponse> part = get(s3, name, from, PART_BYTES);
                     return part == null ? new byte[0] : part.asByteArrayUnsafe();
                 });
+                Progress.report();
                 out.write(bytes);
                 if (bytes.length < PART_BYTES) return;
             }
@@ -120,13 +130,21 @@ public final class S3Store implements ObjectStore {
         Predicate<Listed> isBeyond = each -> !before.isEmpty() && each.name().compareTo(before) >= 0;
         return send(folder, s3 -> {
             List<Listed> listed = new ArrayList<>();
+            String last = start + after;
             for (ListObjectsV2Response page : s3.listObjectsV2Paginator(list -> list.bucket(bucket).prefix(start)
                     .delimiter("/").startAfter(after.isEmpty() ? null : start + after))) {
                 requireInAnswer(page.isTruncated(), "IsTruncated");
+                Progress.report();
+                for (S3Object each : page.contents()) {
+                    boolean isRange = !after.isEmpty() || !before.isEmpty();
+                    if (isRange && each.key().compareTo(last) < 0) throw unordered();
+                    last = each.key();
+                }
                 page.commonPrefixes()
                         .forEach(each -> listed.add(new Listed(each.prefix().substring(start.length()), 0, 0)));
                 page.contents().forEach(each -> listed.add(new Listed(each.key().substring(start.length()), each.size(),
-                        each.lastModified().toEpochMilli())));
+                        each.lastModified().toEpochMilli(),
+                        each.storageClass() != null && COLD.contains(each.storageClass()))));
                 if (listed.removeIf(isBeyond)) break;
             }
             // Some consoles mark a folder with an empty object of the folder's own name.
@@ -142,6 +160,30 @@ public final class S3Store implements ObjectStore {
         if (!name.endsWith("/")) send(name, s3 -> s3.deleteObject(delete -> delete.bucket(bucket).key(prefix + name)));
     }
 
+    /** The objects stay, so that a later trial takes four requests. A random order passes once in 5,040 times. */
+    @Override
+    public void requireFit(String folder) throws IOException {
+        List<String> held = list(folder).stream().map(Listed::name).toList();
+        byte[] contents = {'\n'};
+        for (String name : TRIAL) {
+            if (!held.contains(name)) create(folder + name, contents);
+        }
+        if (create(folder + TRIAL.getFirst(), contents)) {
+            throw new IOException("the server of " + describe("") + " ignores If-None-Match, so a late upload could"
+                    + " replace a newer one. Use another server, or a directory");
+        }
+        for (int skipped : List.of(3, 6)) {
+            List<String> rest = list(folder, TRIAL.get(skipped - 1)).stream().map(Listed::name).toList();
+            if (!rest.equals(TRIAL.subList(skipped, TRIAL.size()))) throw unordered();
+        }
+    }
+
+    private IOException unordered() {
+        return new IOException("the server of " + describe("") + " does not list objects in the order of their names,"
+                + " so the end of a log could be missed. Use another server or a directory, and copy there what is to"
+                + " be restored");
+    }
+
     @Override
     public String describe(String name) {
         return "s3://" + bucket + "/" + prefix + name;
@@ -153,7 +195,8 @@ public final class S3Store implements ObjectStore {
     }
 
     /** Not every server checks the SDK's own checksums, but all check this one. */
-    private void put(S3Client s3, String name, byte[] bytes, @Nullable String ifNoneMatch) {
+    private void put(S3Client s3, String name, byte[] bytes, @Nullable String ifNoneMatch) throws IOException {
+        Progress.report();
         requireInAnswer(s3.putObject(put -> put.bucket(bucket).key(prefix + name).ifNoneMatch(ifNoneMatch)
                 .contentMD5(Md5Utils.md5AsBase64(bytes)), body(bytes)).eTag(), "ETag");
     }
@@ -168,12 +211,14 @@ public final class S3Store implements ObjectStore {
         try (InputStream in = Files.newInputStream(file)) {
             List<CompletedPart> parts = new ArrayList<>();
             for (byte[] bytes = in.readNBytes(partBytes); bytes.length > 0; bytes = in.readNBytes(partBytes)) {
+                Progress.report();
                 int number = parts.size() + 1;
                 String md5 = Md5Utils.md5AsBase64(bytes);
                 String tag = s3.uploadPart(part -> part.bucket(bucket).key(key).uploadId(id).partNumber(number)
                         .contentMD5(md5), body(bytes)).eTag();
                 parts.add(CompletedPart.builder().partNumber(number).eTag(tag).build());
             }
+            Progress.report();
             s3.completeMultipartUpload(end -> end.bucket(bucket).key(key).uploadId(id)
                     .multipartUpload(all -> all.parts(parts)));
         } catch (IOException | SdkException e) {
@@ -200,6 +245,8 @@ public final class S3Store implements ObjectStore {
                     get -> get.bucket(bucket).key(prefix + name).range("bytes=" + from + "-" + (from + bytes - 1)));
         } catch (NoSuchKeyException _) {
             throw BadObject.missing(this, name);
+        } catch (InvalidObjectStateException _) {
+            throw BadObject.cold(this, name);
         } catch (S3Exception e) {
             if (e.statusCode() != RANGE_NOT_SATISFIABLE) throw e;
             return null;
@@ -210,7 +257,10 @@ public final class S3Store implements ObjectStore {
         try {
             return request.send(client());
         } catch (SdkException | UncheckedIOException e) {
-            throw new IOException(describe(name) + ": " + e.getMessage(), e);
+            String message = describe(name) + ": " + e.getMessage();
+            throw e instanceof S3Exception answer && TRY_AGAIN.contains(answer.statusCode())
+                    ? new GuardedStore.Busy(message, e)
+                    : new IOException(message, e);
         }
     }
 

@@ -35,6 +35,7 @@ final class Destination {
     /** The identity that it last accepted, and has stamped. */
     private volatile @Nullable Long stamped;
     private volatile @Nullable ArchiveSettings noted;
+    private volatile boolean isFit;
 
     Destination(ArchiveSettings settings, Location location, ObjectStore store, Maps maps, Loop loop, Gossip clocks) {
         this.clocks = clocks;
@@ -92,11 +93,18 @@ final class Destination {
     CompletableFuture<Long> begin() {
         ClusterArchive.Origin fresh = fresh();
         return loop.offload(Loop.Workers.URGENT, () -> {
+            tryStore();
             ClusterArchive.Origin found = find(fresh);
             long identity = (found == null ? archive.begin(fresh) : found).identity();
             archive.stamp(identity);
             return identity;
         });
+    }
+
+    /** Fails until the store has once been found fit. It blocks. */
+    void tryStore() throws IOException {
+        if (!isFit) archive.requireFitStore();
+        isFit = true;
     }
 
     private ClusterArchive.Origin fresh() {

@@ -73,6 +73,11 @@ final class MeteredStore implements ObjectStore {
     }
 
     @Override
+    public void requireFit(String folder) throws IOException {
+        store.requireFit(folder);
+    }
+
+    @Override
     public String describe(String name) {
         return store.describe(name);
     }

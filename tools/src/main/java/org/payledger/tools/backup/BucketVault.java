@@ -10,7 +10,6 @@ import java.util.UUID;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import org.payledger.server.objects.BadObject;
 import org.payledger.server.objects.Location;
 import org.payledger.server.objects.ObjectStore;
 import org.payledger.storage.lsm.CheckpointFiles;
@@ -38,9 +37,9 @@ final class BucketVault extends Vault {
         List<ObjectStore.Listed> locks = store.list(LOCKS);
         long now = locks.stream().mapToLong(ObjectStore.Listed::modifiedMillis).max().orElse(0);
         for (ObjectStore.Listed lock : locks) {
-            if (lock.name().equals(own)) continue;
+            if (lock.name().equals(own) || lock.bytes() == 0) continue;
             boolean isLive = now - lock.modifiedMillis() < LEASE.toMillis();
-            store.delete(LOCKS + (isLive ? own : lock.name()));
+            release(isLive ? own : lock.name());
             if (isLive) {
                 throw new CommandFailure("another backup is writing to " + location + ", or was within the last "
                         + LEASE.toMinutes() + " minutes");
@@ -55,15 +54,23 @@ final class BucketVault extends Vault {
                 RENEW_EVERY.toSeconds(), RENEW_EVERY.toSeconds(), TimeUnit.SECONDS);
         return () -> {
             renewer.close();
-            store.delete(LOCKS + own);
+            // The lease ends it otherwise.
+            Housekeeping.attempt("release the lock", _ -> {}, () -> release(own));
         };
+    }
+
+    /** An empty lock is no lock, since keys for backups often have no right to delete. */
+    private void release(String lock) throws IOException {
+        try {
+            store.delete(LOCKS + lock);
+        } catch (IOException _) {
+            store.upload(LOCKS + lock, Files.write(scratch().resolve("released"), new byte[0]));
+        }
     }
 
     @Override
     void requireLock() throws IOException {
-        try {
-            store.read(LOCKS + own);
-        } catch (BadObject _) {
+        if (store.sizes(LOCKS).getOrDefault(own, 0L) == 0) {
             throw runAgain("this command was silent for over " + LEASE.toMinutes()
                     + " minutes, so another backup has taken its lock on " + location);
         }

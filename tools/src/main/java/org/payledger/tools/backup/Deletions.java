@@ -40,8 +40,9 @@ record Deletions(ObjectStore store) {
                             + " has ended, delete " + store.describe(FOLDER + notice.name())
                             + " if it is still there, and run the backup again");
                 }
-            } catch (BadObject _) {
-                // It has been withdrawn since the listing.
+            } catch (BadObject e) {
+                // A missing one has been withdrawn since the listing.
+                if (!e.isMissing()) throw e;
             }
         }
         return Optional.empty();

@@ -36,6 +36,10 @@ final class DirectoryVault extends Vault {
     Closeable lock() throws IOException {
         new DirectoryStore(root).createRoot();
         Disk.createDirectories(files());
+        // A file system with no hard links would otherwise fail only the last step.
+        String trial = shared.folder() + "trial.draft";
+        store.create(trial, new byte[0]);
+        store.delete(trial);
         FileChannel channel = LockFile.tryLock(root.resolve("lock"));
         if (channel == null) throw new CommandFailure("another backup is writing to " + root);
         return channel;

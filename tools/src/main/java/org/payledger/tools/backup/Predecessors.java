@@ -104,7 +104,8 @@ final class Predecessors implements AutoCloseable {
         try (ObjectStore store = archive.openAsGuest()) {
             Optional<Path> old = takeOver.places().stream()
                     .flatMap(place -> Stream.ofNullable(place.location().directory())).findFirst();
-            if (store instanceof DirectoryStore directory && old.isPresent()) directory.createRootLike(old.get());
+            Path directory = archive.directory();
+            if (directory != null && old.isPresent()) new DirectoryStore(directory, true).createRootLike(old.get());
             var own = new ClusterArchive(store, successor.cluster());
             own.begin(new ClusterArchive.Origin(identity(), ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()),
                     successor.rules(), successor.genesis()));

@@ -71,8 +71,9 @@ record ShardCopier(CutClient client, Vault vault, Duration remindEvery, LongCons
             CheckpointFiles files = new CheckpointFiles(manifest);
             Optional<String> threat = vault.deletions.threatTo(Set.copyOf(files.names()));
             if (threat.isPresent()) throw new NodeFailure(node, threat.get(), false);
+            Set<String> listed = vault.shared.sizes().keySet();
             for (String name : files.names()) {
-                if (isHeld(files, name)) continue;
+                if (listed.contains(name) && isHeld(files, name)) continue;
                 Path copy = download(node, cut.id(), name, files.bytesOf(name));
                 files.verify(name, copy);
                 vault.keep(copy, name);

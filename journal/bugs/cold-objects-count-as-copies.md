@@ -1,0 +1,9 @@
+# Objects in a cold storage class counted as copies
+
+**Found by** a tester. New checkpoints shared files in Glacier, cold history stopped a restore even with `--accept-missing-history`, and one cold file failed every later backup.
+
+**Cause.** Listings dropped the storage class, and `InvalidObjectState` looked like an outage.
+
+**Fix.** That answer is a `BadObject`, and `sizes` leaves cold objects out, so they are uploaded again or reported. A restore still tries to read one, since a thawed object keeps its class. The archive tiers of Intelligent-Tiering do not show in a listing, and are found only when read.
+
+**Test.** `BucketHabitsTest`.

@@ -1,0 +1,78 @@
+package org.payledger.server.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A named pipe stands for a file on a dead mount, since opening it blocks until somebody writes to it. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class GuardedStoreTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void aReadThatHangsIsAnsweredByTheMountThatReplacesIt() throws Exception {
+        Path pipe = pipe("origin");
+        var read = new FutureTask<>(() -> Location.of(root).open().read("origin"));
+        Thread.ofPlatform().daemon().start(read);
+        Thread.sleep(1000);
+        Files.createLink(root.resolve("dead"), pipe);
+        Files.move(Files.write(root.resolve("standby"), new byte[]{7}), pipe, StandardCopyOption.ATOMIC_MOVE);
+        assertThat(read.get()).containsExactly(7);
+    }
+
+    @Test
+    void silenceEndsACallAndIsNoSignOfAbsence() throws Exception {
+        pipe("origin");
+        assertThatThrownBy(() -> impatient().read("origin")).isExactlyInstanceOf(IOException.class)
+                .hasMessageEndingWith("origin does not answer");
+        assertThatThrownBy(() -> Location.of(root).open().read("no/such/name")).isInstanceOf(BadObject.class);
+    }
+
+    @Test
+    void aCallThatKeepsMovingOutlastsTheDeadline() throws Exception {
+        Path source = pipe("source");
+        var upload = new FutureTask<>(() -> {
+            impatient().upload("object", source);
+            return true;
+        });
+        Thread.ofPlatform().daemon().start(upload);
+        try (OutputStream out = Files.newOutputStream(source)) {
+            for (int i = 0; i < 60; i++) {
+                out.write(i);
+                Thread.sleep(50);
+            }
+        }
+        upload.get();
+        assertThat(root.resolve("object")).hasSize(60);
+    }
+
+    @Test
+    void anUploadThatWasGivenUpStoresNothingThatItReadsLater() throws Exception {
+        Path source = pipe("source");
+        assertThatThrownBy(() -> impatient().upload("object", source)).hasMessageEndingWith("does not answer");
+        Files.write(source, new byte[]{1});
+        Thread.sleep(1000);
+        assertThat(root.resolve("object")).doesNotExist();
+    }
+
+    private ObjectStore impatient() {
+        return new GuardedStore(new DirectoryStore(root),
+                new GuardedStore.Limits(Duration.ofSeconds(2), Duration.ofSeconds(1), Duration.ZERO));
+    }
+
+    private Path pipe(String name) throws IOException, InterruptedException {
+        assertThat(new ProcessBuilder("mkfifo", root.resolve(name).toString()).start().waitFor()).isZero();
+        return root.resolve(name);
+    }
+}
