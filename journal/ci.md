@@ -2,4 +2,66 @@
 
 ## The problem
 
-`.ci/run` of 0.7.0 took 22 min 56 s on 32 idle cores and used 107 minutes of CPU, so it kept under five cores busy.
+`.ci/run` of 0.7.0 took 22 min 56 s on 32 idle cores and used 107 minutes of CPU, so it kept under five cores busy. It
+was one `./mvnw verify`, in which each module was linted, compiled and tested before the next began. The first ten
+modules took 6 min 24 s, and `tools` took 16 min 29 s. Surefire's reports show where the time of the tests went:
+
+| Tests | Sum of the classes' times | Longest class |
+|---|---|---|
+| `tools`, apart from the simulations | 2,599 s | `RestorePurposeTest`, 292 s |
+| The simulations in `tools` | 718 s | `SimulationTest`, 152 s |
+| `server` | 392 s | `StripeOrdersTest`, 65 s |
+| All other modules | 308 s | `ReplayTest`, 24 s |
+
+The first two rows shared four JVMs. With several JVMs, Surefire hands each one a class at a time, so JUnit's own
+parallel classes do nothing. The first row mostly waits for real nodes, and the second only computes.
+
+## The options
+
+| Option | Result |
+|---|---|
+| `-T` on the one Maven run | Not tried. A module starts only when those that it depends on have finished their tests, and `tools` depends on all of them |
+| More JVMs for all of `tools` | Not tried. Simulations run their seeds on every core that they see, and would starve nodes that have deadlines |
+| The optimising JIT, or Maven on JDK 25 | The design review measured these on two cores. The build still took 5 min 47 s, and only two of four simulation classes gained |
+| Install the jars, then run a Maven for each module | Rejected. It writes to the user's local repository, where a stale jar could be tested in place of the new one |
+| Split the longest classes | Not needed yet. `RestorePurposeTest` is the first to split, since `nodes` ends when it does |
+| Build once without the linters, then run the tests in three parts and the linters in a copy of the tree | Chosen |
+
+## The choice
+
+`./check` builds with `-Dquick`, and then starts a Maven for each part with only the goals `jar:jar` and
+`surefire:test`. Maven finds a sibling module's jar only if the same run has packaged it, and `jar:jar` does that
+without writing when the jar is up to date. So the parts share one tree, and see the class path that `verify` gives.
+
+The parts are chosen by package, with Surefire's default patterns for names under each. No list of classes needs
+keeping, and every test is in exactly one part. Tests of real nodes get five cores in eight to themselves, two for each
+JVM. That is no less than they have on a machine of two cores. `LocalCluster.freePorts` already reserved its ports
+against other processes, so no test changed. Classes run in alphabetical order, which happens to start the long ones of
+`backup` first.
+
+Below 16 cores there is little to gain and less memory, so `./check` runs the same `verify` as before.
+
+## Results
+
+Each row is one run. The later ones shared the machine with other builds and tests, so they overstate the time.
+
+| Run | Load average | Whole | Build | `lint` | `nodes` | `simulations` | `modules` |
+|---|---|---|---|---|---|---|---|
+| 0.7.0, one Maven | Idle | 1,376 s | | | | | |
+| 0.7.0, `./check` | 49 | 448 s | 52 s | 375 s | 395 s | 445 s | 447 s |
+
+A part's figure is when it ended, counted from the start. The gains of the single changes were not measured apart.
+
+Both runs of 0.7.0 used 107 minutes of CPU. Both ran the same 4,678 tests, compared by class and method, and passed all
+but the 84 that both skipped. Both compiled 2,041 files with the linters, and Spotless checked as many. The processes of
+`./check` held at most about 33 GB.
+
+## What failed
+
+- Surefire refuses any exclusion with `!` in it, even inside a regular expression. So a part is a directory to include
+  and one to leave out.
+- `jar:jar` made an empty jar for the parent project, which the parts would have raced to write. `skipIfEmpty` stops it.
+- The linters first ran at a low priority. They are one chain on about one core, and `consensus` alone then took two
+  minutes behind the simulations.
+- Maven's `--fail-at-end` skips the modules that depend on a failed one. `--fail-never` runs them but exits with 0, so
+  `./check` demands `BUILD SUCCESS` in each part's log.
