@@ -20,7 +20,6 @@ public final class Leader implements Role {
     static final int NEAR_BYTES = 1 << 20;
     /** A new leader has this many election timeouts to apply the entries before its own. */
     private static final int REPLAY_TIMEOUTS = 5;
-    private static final int VERSION_OF_EARLY_COMMITS = 6;
     private static final int PACE_TICKS = 5;
     private static final Comparator<Progress> PROMPT_FIRST = Comparator
             .comparing((Progress follower) -> !follower.isActive())
@@ -260,8 +259,7 @@ public final class Leader implements Role {
 
     /** Whether a follower commits an entry by syncing it after this leader has, as one of three voters does. */
     boolean isQuorumWith(Progress follower) {
-        return raft.settings.clusterVersion().getAsInt() >= VERSION_OF_EARLY_COMMITS && mayChangeMembers()
-                && follower.isSure()
+        return mayChangeMembers() && follower.isSure()
                 && Quorum.isReached(log.members(),
                         node -> node == raft.self || node == follower.node ? Trust.SURE : null);
     }

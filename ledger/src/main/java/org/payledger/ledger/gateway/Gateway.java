@@ -47,7 +47,6 @@ import org.payledger.ledger.gateway.orders.KeyedRequests;
 import org.payledger.ledger.gateway.orders.OperatorsWord;
 import org.payledger.ledger.gateway.orders.Submitter;
 import org.payledger.ledger.model.AccountDefinition;
-import org.payledger.ledger.model.Accounts;
 import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Ids;
@@ -135,12 +134,7 @@ public final class Gateway {
      * since another node may have heard of the switch first, and taken the same request.
      */
     public <T> void requireSwitchedOn(Class<T> type, T request) {
-        if (clusterVersion() == ALL_SWITCHED_ON) return;
-        boolean namesProcessor = request instanceof Order order
-                && order.accounts().stream().anyMatch(Accounts::isProcessor);
-        boolean isInternal = request instanceof AccountDefinition account && account.kind().isInternal();
-        int needed = Math.max(Codec.of(type).versionOf(request), namesProcessor || isInternal ? VERSION_6 : 0);
-        requireVersion(needed);
+        if (clusterVersion() != ALL_SWITCHED_ON) requireVersion(Codec.of(type).versionOf(request));
     }
 
     /** The same for what only its caller knows to need a version. */
@@ -217,9 +211,9 @@ public final class Gateway {
         return notices.deliverByKey(key, notice, listedMicros, PrerequisiteFetcher.ALWAYS);
     }
 
-    /** Whether a key has expired before, so that it names no payment for a notice. It is false before cluster version 6. */
+    /** Whether a key has expired before, so that it names no payment for a notice. */
     public CompletableFuture<Boolean> hasEndedUse(String key) {
-        return clusterVersion() < VERSION_6 ? completedFuture(false) : notices.hasEndedUse(key);
+        return notices.hasEndedUse(key);
     }
 
     public ChargeStore charges() {
@@ -354,22 +348,15 @@ public final class Gateway {
 
     private CompletableFuture<Optional<Statements.Paged>> entries(String id, Range range, @Nullable String cursor,
             int limit, boolean paymentsOnly) {
-        return Futures.attempt(() -> {
-            if (range.newestFirst() && clusterVersion() < VERSION_6)
-                throw new Unavailable(
-                        "lists go newest first only once an operator has run `payledger cluster finalize`", false);
-            return statements.page(id, range, cursor, limit, paymentsOnly);
-        });
+        return Futures.attempt(() -> statements.page(id, range, cursor, limit, paymentsOnly));
     }
 
     /** Finds transactions by their reference, and payments by that or their charge. */
     public Searches searches() {
-        requireVersion(VERSION_6);
-        return new Searches(calls, snapshots, () -> clusterVersion() >= VERSION_7);
+        return new Searches(calls, snapshots);
     }
 
     public CompletableFuture<TrialBalance> trialBalance(@Nullable Long from, @Nullable Long to) {
-        requireVersion(VERSION_6);
         return Futures.attempt(() -> TrialBalance.take(calls, snapshots, from, to));
     }
 
@@ -427,10 +414,6 @@ public final class Gateway {
      * accounts pass over, so move few at a time. After a failure, call it again.
      */
     public CompletableFuture<Pause> moveSlots(int from, int to, int target) {
-        if (clusterVersion() < VERSION_6) {
-            return CompletableFuture.failedFuture(
-                    new Unavailable("no slots move until an operator runs `payledger cluster finalize`", false));
-        }
         return new SlotMover(calls).move(from, to, target);
     }
 }

@@ -169,13 +169,6 @@ final class SplitAccountsTest extends LedgerScript {
         }
     }
 
-    @Test
-    void noListGoesNewestFirstBeforeAnUpgradeIsFinalized() {
-        var early = new Gateway(world.newPort(), LedgerRules.defaults(1), world::map, () -> 5);
-        assertThatThrownBy(() -> world.await(early.statement(shop, new Range(null, null, true), null, 1)))
-                .isInstanceOf(Unavailable.class).hasMessageContaining("finalize");
-    }
-
     private List<Recorded> entries(Range range, int limit) {
         return all(
                 cursor -> gateway.statement(shop, range, cursor, limit).thenApply(list -> list.orElseThrow().page()));

@@ -6,7 +6,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.gateway.Gateway;
 import org.payledger.server.auth.ApiKey;
 import org.payledger.server.auth.ApiKeys;
 import org.payledger.server.auth.Secrets;
@@ -60,7 +59,6 @@ final class KeyRoutes {
         String role = body.string("role");
         Permission permission = ROLES.entrySet().stream().filter(entry -> entry.getValue().equals(role)).findAny()
                 .orElseThrow(() -> body.invalid("role", "must be read-only, payments, read-write or admin")).getKey();
-        if (permission == Permission.PAYMENTS) request.gateway().requireVersion(Gateway.VERSION_6);
         String secret = body.has("secret") ? body.string("secret") : Secrets.newApiKey();
         if (!Secrets.looksLikeApiKey(secret)) throw body.invalid("secret", "must be plk_ and 48 random hex digits");
         ApiKey key = new ApiKey(Secrets.hash(secret), name, permission, TimeUnit.MILLISECONDS.toMicros(clock.millis()));

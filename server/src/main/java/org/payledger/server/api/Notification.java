@@ -11,7 +11,6 @@ import org.payledger.ledger.gateway.notices.Delivery;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Checks;
 import org.payledger.ledger.model.Fact;
-import org.payledger.ledger.model.Ids;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.server.http.Fields;
@@ -58,7 +57,6 @@ public record Notification(String payment, boolean byKey, Notice notice) {
         gateway.requireSwitchedOn(Notice.class, notice);
         if (byKey) return gateway.notifyByKey(payment, notice, wanted);
         TransactionId id = gateway.ids().parseNotified(payment);
-        if (id != null && payment.startsWith(Ids.HOLD)) gateway.requireVersion(Gateway.VERSION_6);
         return id == null ? gateway.notifyUnknown(payment, notice) : gateway.notify(id, notice, wanted);
     }
 

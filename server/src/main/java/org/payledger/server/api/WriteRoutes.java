@@ -166,12 +166,11 @@ final class WriteRoutes {
     }
 
     private static void submit(Gateway gateway, IdempotencyKey key, Order order, Submitter attempt) {
-        if (key.objection() == null && !Precedents.areNeeded(order) && !UnknownReleases.mayInclude(gateway, order)) {
+        if (key.objection() == null && !Precedents.areNeeded(order)) {
             gateway.submit(key.text(), order, attempt);
             return;
         }
         key.ifUsable(gateway, () -> Precedents.check(gateway, key.text(), order))
-                .thenCompose(_ -> UnknownReleases.check(gateway, key.text(), order))
                 .thenRun(() -> gateway.submit(key.text(), order, attempt)).exceptionally(failure -> {
                     attempt.failed(failure);
                     return null;

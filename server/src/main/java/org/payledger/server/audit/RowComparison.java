@@ -1,7 +1,5 @@
 package org.payledger.server.audit;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -27,7 +25,6 @@ import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.shard.state.Evicted;
 import org.payledger.ledger.shard.state.HotReader;
 import org.payledger.ledger.shard.state.RowKeys;
-import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.ledger.store.Table;
 import org.payledger.storage.StoreView;
 
@@ -76,15 +73,6 @@ final class RowComparison {
         this.findings = findings;
         this.shard = findings.shard();
         uncompared = new TreeSet<>(absent);
-        // Release 0.5.0 cannot be asked for a table that it does not know.
-        if (site.ask(gateway -> completedFuture(gateway.clusterVersion())).join() < RuleVersion.V0_6.number()) {
-            tables.remove(Table.KEY_FINDINGS);
-            tables.remove(Table.INDEXES);
-            tables.remove(Table.CHARGES);
-            tables.remove(Table.THAWED);
-            tables.remove(Table.USE_FILTERS);
-            tables.remove(Table.USE_LISTS);
-        }
         dissent = new Dissent(peers, shard, site.holders(shard), origins);
     }
 

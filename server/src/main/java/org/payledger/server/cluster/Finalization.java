@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.ShardStatus;
 import org.payledger.server.host.log.ClusterVersions;
 
@@ -22,7 +21,7 @@ public final class Finalization {
     /** What is left of an upgrade that has begun, as sentences for an operator. */
     static List<String> toDo(ClusterMap map, List<NodeReport> reports, List<ShardStatus> shards) {
         long left = shards.stream().map(ShardStatus::recordsToBackfill).filter(Objects::nonNull).reduce(0L, Long::sum);
-        if (left > FEW_RECORDS && map.clusterVersion() >= Gateway.VERSION_6) {
+        if (left > FEW_RECORDS) {
             return List.of("Wait while the shards go through " + left + " more records from before version 5."
                     + " Until then, a notification that names a key gets 503, and no slots move.");
         }

@@ -69,7 +69,7 @@ public final class JoinRoutes {
                 DEFAULT_LIFE_SECONDS);
         String token = Secrets.newJoinToken(config.peerSecret());
         String seal = Secrets.sealOf(config.peerSecret(), token);
-        return answer(tokens.issue(token, SECONDS.toMicros(life), seal)
+        return answer(tokens.issue(token, SECONDS.toMicros(life))
                 .thenApply(expires -> Map.of("id", JoinTokens.idOf(token), "token", token, "seal", seal, "expires_at",
                         Instant.EPOCH.plus(expires, ChronoUnit.MICROS).truncatedTo(ChronoUnit.SECONDS).toString())));
     }
@@ -93,8 +93,7 @@ public final class JoinRoutes {
                     : "the nodes use TLS, and the new one has no certificate");
         }
         return answer(tokens.admit(token, applicant).thenApply(admitted -> new Welcome(admitted.node(), admitted.map(),
-                config, jvmOptions, authority,
-                admitted.seal().isEmpty() ? Secrets.sealOf(config.peerSecret(), token) : admitted.seal())));
+                config, jvmOptions, authority, Secrets.sealOf(config.peerSecret(), token))));
     }
 
     private static CompletableFuture<Response> answer(CompletableFuture<?> result) {

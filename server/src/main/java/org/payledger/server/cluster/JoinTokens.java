@@ -7,7 +7,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.payledger.codec.Codec;
-import org.payledger.ledger.gateway.Gateway;
 import org.payledger.net.Address;
 import org.payledger.server.auth.Secrets;
 import org.payledger.server.cluster.Member.Admission;
@@ -31,8 +30,7 @@ public record JoinTokens(ClusterContext node) {
     public record Applicant(String attempt, String url, Address peer, String zone, boolean takesReplicas,
             ClusterVersions supports) {}
 
-    /** @param seal the secret that was given when the token was made, or empty from cluster version 7 */
-    public record Admitted(int node, ClusterMap map, String seal) {}
+    public record Admitted(int node, ClusterMap map) {}
 
     /** Its message is for the operator. */
     public static final class Refused extends IllegalArgumentException {
@@ -41,7 +39,10 @@ public record JoinTokens(ClusterContext node) {
         }
     }
 
-    /** @param era that of the map when it was made. A later forced quorum may have lost its use or its revocation */
+    /**
+     * @param era that of the map when it was made. A later forced quorum may have lost its use or its revocation
+     * @param seal empty, unless the token was made before cluster version 7
+     */
     private record Terms(String hash, long expiresMicros, long era, String seal, boolean revoked) {}
 
     /** The name by which a token is revoked, which is no secret. */
@@ -49,17 +50,10 @@ public record JoinTokens(ClusterContext node) {
         return Secrets.hash(token).substring(0, ID_CHARACTERS);
     }
 
-    /**
-     * Records a new token, and completes with when it expires.
-     *
-     * @param seal is recorded only while nodes of 0.6.0 may serve, which cannot derive it
-     */
-    public CompletableFuture<Long> issue(String token, long lifeMicros, String seal) {
+    /** Records a new token, and completes with when it expires. */
+    public CompletableFuture<Long> issue(String token, long lifeMicros) {
         return node.register().latest().thenCompose(map -> {
-            if (map.clusterVersion() < Gateway.VERSION_6)
-                throw new Refused("nodes join with tokens only once `payledger cluster finalize` has been run");
-            var terms = new Terms(Secrets.hash(token), node.gossip().requireMicros() + lifeMicros, map.era(),
-                    map.clusterVersion() < Gateway.VERSION_7 ? seal : "", false);
+            var terms = new Terms(Secrets.hash(token), node.gossip().requireMicros() + lifeMicros, map.era(), "", false);
             return node.register().gateway
                     .call(ledger -> ledger.compareAndSet(registerOf(idOf(token)), 0, CODEC.encode(terms)))
                     .thenApply(_ -> terms.expiresMicros);
@@ -86,7 +80,7 @@ public record JoinTokens(ClusterContext node) {
                 .thenCompose(silent -> termsOf(token).thenCompose(
                         terms -> node.register().change(map -> admitting(map, terms, applicant, admission, silent))))
                 .thenCompose(map -> termsOf(token).thenApply(
-                        terms -> new Admitted(admittedBy(map, admission.token()).orElseThrow().id(), map, terms.seal)));
+                        _ -> new Admitted(admittedBy(map, admission.token()).orElseThrow().id(), map)));
     }
 
     private CompletableFuture<Terms> termsOf(String token) {
@@ -95,6 +89,7 @@ public record JoinTokens(ClusterContext node) {
             if (terms == null || !terms.hash.equals(Secrets.hash(token)))
                 throw new Refused("this cluster has made no such token");
             if (terms.revoked) throw new Refused("the token has been revoked");
+            if (!terms.seal.isEmpty()) throw new Refused("the token was made before an upgrade, so make a new one");
             return completedFuture(terms);
         });
     }

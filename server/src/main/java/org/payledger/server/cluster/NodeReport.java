@@ -81,7 +81,7 @@ public record NodeReport(int node, String version, ClusterVersions supports, boo
      */
     public record Life(long id, long ageMillis) {}
 
-    /** Only release 0.5.0 sends or reads it. */
+    /** It only holds its place in the format. */
     public record Origin(boolean converted) {}
 
     /** What its copy of the API keys on disk says. */

@@ -4,7 +4,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.payledger.ledger.gateway.Gateway;
 import org.payledger.server.cluster.ClusterStatus.Node;
 import org.payledger.server.cluster.ClusterStatus.Shard;
 
@@ -15,8 +14,6 @@ import org.payledger.server.cluster.ClusterStatus.Shard;
  */
 public record StopCheck(boolean safe, List<Integer> nodes, List<String> reasons) {
     public static final String PATH = "/v1/cluster/can-stop";
-    /** The cluster version from which every node can reserve a stop. */
-    public static final int FIRST_RESERVING_VERSION = Gateway.VERSION_7;
 
     /** Judges a stop by one status alone. */
     public static StopCheck of(List<Node> all, List<Shard> shards, Collection<Integer> named, String zone) {

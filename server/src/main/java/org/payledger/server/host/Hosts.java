@@ -111,7 +111,7 @@ public final class Hosts implements Sightings {
     public void heard(int node, List<Sighting> theirs, long roundTripNanos) {
         for (Sighting sighting : theirs) {
             ShardHost host = open.get(sighting.shard());
-            if (host != null) host.heard(node, sighting, roundTripNanos);
+            if (host != null) host.heard(sighting, roundTripNanos);
         }
     }
 

@@ -67,7 +67,6 @@ public final class ShardHost {
     /** The largest frame. It fits in a log entry with whatever was gathered before it. */
     public static final int MAX_FRAME_BYTES = Replica.MAX_ENTRY_BYTES - 8 * Proposals.ENTRY_BYTES;
     /** Neighbours are heard twice a second. One that has stopped holds nothing up. */
-    private static final long PEER_FULL_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final Duration MILESTONE_WAIT = Duration.ofMillis(250);
     private static final Logger LOG = LoggerFactory.getLogger(ShardHost.class);
 
@@ -90,7 +89,6 @@ public final class ShardHost {
     private final Trials trials;
     private final SoundTime soundTime = new SoundTime(() -> replica().status());
     private volatile long cacheBytes = Long.MAX_VALUE;
-    private volatile long peerFullUntilNanos;
     private volatile IntConsumer sightingAsker = _ -> {};
     private volatile LongSupplier logWantedAfter = () -> 0;
     private volatile long lagMicros;
@@ -103,7 +101,6 @@ public final class ShardHost {
             Function<StateMachine<List<Caller>>, Replica<List<Caller>>> opener) {
         this.number = number;
         this.loop = loop;
-        peerFullUntilNanos = loop.nanoTime();
         this.state = state;
         timekeeper = new Timekeeper(number, () -> loop.random().nextLong());
         batches = new Batches(number, peers.self(), loop, state, clock, clusterVersion, timekeeper,
@@ -161,7 +158,7 @@ public final class ShardHost {
         else if (mayLackProof(access)) afterAnEntry(caller, () -> take(access, frame, caller));
         else if (access == Access.READ) read(open.shard(), frame, caller);
         else if (!batches.mayBeLogged(frame, open.shard())) caller.refuse(Refusal.OVERLOADED);
-        else if (access == Access.START && isCongested(open)) caller.refuse(Refusal.OVERLOADED);
+        else if (access == Access.START && open.store().congested()) caller.refuse(Refusal.OVERLOADED);
         else
             write(access, frame.frame(), caller);
     }
@@ -250,10 +247,8 @@ public final class ShardHost {
         sightingAsker = asker;
     }
 
-    void heard(int node, Sighting theirs, long roundTripNanos) {
+    void heard(Sighting theirs, long roundTripNanos) {
         timekeeper.heard(theirs, roundTripNanos / 1000, batches.steadyMicros());
-        if (theirs.outOfMemory() && replica.status().members().contains(node))
-            peerFullUntilNanos = loop.nanoTime() + PEER_FULL_NANOS;
     }
 
     /** See {@link SoundTime}. */
@@ -355,11 +350,6 @@ public final class ShardHost {
                 caller.refuse(why);
             }
         });
-    }
-
-    /** A follower on release 0.5.0 can run out of memory for keys. It cannot refuse them, so its leader must. */
-    private boolean isCongested(ShardState.Open open) {
-        return open.store().congested() || loop.nanoTime() - peerFullUntilNanos < 0;
     }
 
     /** Null if this replica may log no entry. */

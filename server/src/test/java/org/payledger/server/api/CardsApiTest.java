@@ -16,7 +16,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.server.http.Json;
 import org.payledger.server.http.Wire;
 import org.payledger.server.http.Wire.Answer;
@@ -46,26 +45,6 @@ class CardsApiTest {
 
     private Answer notify(String fields) {
         return node.signed("/v1/notifications", "{'id':'evt'," + fields + "}");
-    }
-
-    @Test
-    void whatIsNewRecordsNothingUntilTheUpgradeIsFinalized(@TempDir Path directory) {
-        var ledger = new MemoryLedger(3);
-        ledger.follow(RuleVersion.V0_5);
-        ledger.announce(RuleVersion.V0_5.number());
-        String payout = "{'from':'c','to':'fees:USD','amount':1,'currency':'USD'";
-        List<List<String>> writes = List.of(List.of("/v1/payments", CARD),
-                List.of("/v1/transfers", payout + ",'up_to':true}"),
-                List.of("/v1/transfers", payout + ",'allow_owed':true}"),
-                List.of("/v1/transfers", payout + ",'reference':'r'}"),
-                List.of("/v1/accounts/c/updates", "{'status':'debits_blocked'}"));
-        try (TestNode old = new TestNode(ledger, directory).withAccounts()) {
-            writes.forEach(write -> assertThat(old.keyed(write.getFirst(), "k", write.getLast()).body())
-                    .contains("cluster finalize"));
-            assertThat(old.post("/v1/accounts", "{'id':'bank','kind':'internal','currency':'USD'}").status())
-                    .isEqualTo(503);
-            assertThat(old.keyed("/v1/transfers", "k", payout + ",'up_to':false}").status()).isEqualTo(201);
-        }
     }
 
     private List<Long> figures(String account) {

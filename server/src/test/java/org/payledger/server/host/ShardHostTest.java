@@ -36,14 +36,12 @@ import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.shard.state.RuleVersion;
-import org.payledger.ledger.shard.state.Stopwatch;
 import org.payledger.ledger.store.Table;
 import org.payledger.runtime.Loop;
 import org.payledger.server.host.log.Caller;
 import org.payledger.server.host.log.Frame;
 import org.payledger.server.host.log.ShardState;
 import org.payledger.server.host.time.EntryClock;
-import org.payledger.server.host.time.Sighting;
 import org.payledger.server.host.verification.DigestPeers;
 import org.payledger.simulator.Simulation;
 import org.payledger.storage.Storage;
@@ -123,19 +121,6 @@ class ShardHostTest {
         });
         assertThat(answers).filteredOn(Reply.Transactions.class::isInstance).hasSize(199);
         assertThat(jobs).isBetween(1, 10);
-    }
-
-    @Test
-    void newWorkIsRefusedWhileAMemberOfAnOlderReleaseHasNoMemoryForIt() {
-        byte[] tick = frame(Frames.COMMANDS, new Command.Tick());
-        Sighting full = new Sighting(0, new Stopwatch(1, 0), 0, 0, true, null);
-        host.heard(7, full, 0);
-        assertThat(submit(Access.START, tick)).as("node 7 is no member").isInstanceOf(Reply.Status.class);
-        host.heard(0, full, 0);
-        assertThat(submit(Access.START, tick)).isEqualTo(Caller.Refusal.OVERLOADED);
-        assertThat(submit(Access.FINISH, tick)).isInstanceOf(Reply.Status.class);
-        simulation.scheduler().runFor(Duration.ofSeconds(3));
-        assertThat(submit(Access.START, tick)).isInstanceOf(Reply.Status.class);
     }
 
     /** Counts the jobs that go to workers. */

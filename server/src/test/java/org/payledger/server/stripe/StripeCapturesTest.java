@@ -227,28 +227,6 @@ class StripeCapturesTest extends StripeScript {
         rig.tendUntil(() -> rig.node.get("/v1/payments?refund=" + refund.getId()).status() == 200);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aReleaseCannotBeRecordedBeforeTheUpgradeIsFinalizedButARefundOfItsAmountCan(boolean ownId) throws IOException {
-        Sale sale = cardSale(false, RuleVersion.V0_6).authorize().captureWithOldSdk(6000);
-        rig.push();
-        assertThat(record("rest", 4000, sale.lastRefund.getId())).isEqualTo(503);
-        assertThat(record("back", 4000, "")).isEqualTo(503);
-        expectCard("succeeded", 6000);
-        String refund = ownId ? "own" : sale.refund(4000).getId();
-        rig.push();
-        assertThat(record("back", 4000, refund)).isEqualTo(201);
-        expectCard("succeeded", 2000);
-    }
-
-    @Test
-    void aRetryOfARequestThatMayBeTheReleaseIsAnsweredBeforeTheUpgradeIsFinalized() throws IOException {
-        cardSale(false, RuleVersion.V0_6).authorize().captureWithOldSdk(6000);
-        assertThat(record("rest", 4000, "")).isEqualTo(201);
-        rig.push();
-        assertThat(record("rest", 4000, "")).isEqualTo(201);
-    }
-
     @Test
     void aRecordedRefundThatOvertakesAReleaseOfItsAmountDoesNotFail() throws IOException {
         Sale sale = cardSale(false).authorize().captureWithOldSdk(6000);

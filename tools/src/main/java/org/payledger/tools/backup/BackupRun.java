@@ -24,6 +24,7 @@ import org.payledger.ledger.model.SlotMap;
 import org.payledger.server.archive.ArchiveSettings.Days;
 import org.payledger.server.archive.RestorePoint;
 import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.host.log.ClusterVersions;
 import org.payledger.tools.backup.CutClient.NodeFailure;
 import org.payledger.tools.cli.CommandFailure;
 import org.payledger.tools.cli.MapAnswers;
@@ -83,11 +84,13 @@ final class BackupRun {
         if (!earlier.isEmpty() && earlier.getLast().rules().ledgerId() != map.rules().ledgerId()) {
             throw new CommandFailure(copier.vault().location + " holds the backups of another ledger");
         }
-        RestorePoint.Source source = map.clusterVersion() < RestorePoint.Source.FIRST_VERSION
-                ? null
-                : new RestorePoint.Source(map.cluster(), archive, List.of());
+        if (map.clusterVersion() < ClusterVersions.THIS_RELEASE.oldest()) {
+            throw new CommandFailure("the cluster is at version " + map.clusterVersion()
+                    + ", so back it up with the release that it runs");
+        }
+        var source = new RestorePoint.Source(map.cluster(), archive, List.of());
         RestorePoint previous = earlier.reversed().stream()
-                .filter(each -> source == null || each.history().equals(map.cluster())).findFirst().orElse(null);
+                .filter(each -> each.history().equals(map.cluster())).findFirst().orElse(null);
         // A shard that has yet to be founded holds nothing, and may wait long for a node that is down.
         int founded = map.slotsAmongFounded().shards();
         Snapshot now = ledger.snapshot();

@@ -19,10 +19,8 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ArrayNode;
-import tools.jackson.databind.node.ObjectNode;
 
-/** {@code payledger cluster can-stop}. Until an upgrade is finalized, a node may be unable to reserve a stop, so it judges the status itself. */
+/** {@code payledger cluster can-stop}. It judges the status first, and asks for a reservation only if that looks safe. */
 @Command(name = "can-stop", description = "Say whether some nodes can stop while every shard serves on, and reserve that. Exits with 1 if not.")
 final class CanStopCommand implements Callable<Integer> {
     private static final Duration POLL = Duration.ofMillis(500);
@@ -65,11 +63,6 @@ final class CanStopCommand implements Callable<Integer> {
             JsonNode status = client.get("/v1/status", "nodes", "shards");
             StopCheck check = judge(status, nodes, zone);
             if (!check.safe()) return check;
-            if (status.path("cluster_version").asInt() < StopCheck.FIRST_RESERVING_VERSION) {
-                output.err().println(
-                        "Nothing is reserved until the upgrade is finalized, so stop only one wave at a time.");
-                return check;
-            }
             String wave = zone.isEmpty()
                     ? "nodes=" + check.nodes().stream().map(String::valueOf).collect(Collectors.joining(","))
                     : "zone=" + URLEncoder.encode(zone, StandardCharsets.UTF_8);
@@ -79,26 +72,10 @@ final class CanStopCommand implements Callable<Integer> {
         }
     }
 
-    static StopCheck judge(JsonNode status, List<Integer> nodes, String zone) {
+    private static StopCheck judge(JsonNode status, List<Integer> nodes, String zone) {
         List<ClusterStatus.Node> all = status.path("nodes").valueStream()
                 .map(node -> Json.MAPPER.treeToValue(node, ClusterStatus.Node.class)).toList();
-        for (JsonNode shard : status.path("shards")) {
-            if (!shard.has("dependable")) addDependable((ObjectNode) shard, all, status.path("problems"));
-        }
         return StopCheck.of(all, status.path("shards").valueStream()
                 .map(shard -> Json.MAPPER.treeToValue(shard, ClusterStatus.Shard.class)).toList(), nodes, zone);
-    }
-
-    /** A node of 0.5.0 does not list them, but passes on each replica's problem. No voter is benched while it serves. */
-    private static void addDependable(ObjectNode shard, List<ClusterStatus.Node> nodes, JsonNode problems) {
-        ArrayNode dependable = shard.putArray("dependable");
-        for (ClusterStatus.Node node : nodes) {
-            String trouble = "Node " + node.id() + ", shard " + shard.path("id") + ":";
-            if (node.state().equals("up")
-                    && shard.path("caught_up").valueStream().anyMatch(id -> id.asInt() == node.id())
-                    && problems.valueStream().noneMatch(problem -> problem.asString().startsWith(trouble))) {
-                dependable.add(node.id());
-            }
-        }
     }
 }

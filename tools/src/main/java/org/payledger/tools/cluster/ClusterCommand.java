@@ -203,8 +203,6 @@ public final class ClusterCommand {
             JsonNode clock = client.post("/v1/cluster/time", Map.of("to", LONG_AGO), "time").path("clock");
             Instant now = Instant.now();
             body.put("to", now.toString());
-            // Release 0.6.0 tells none.
-            if (clock.isMissingNode()) break;
             body.put("clock", clock.asString());
             if (Instant.parse(clock.asString()).plusSeconds(1).isAfter(now)) break;
         }

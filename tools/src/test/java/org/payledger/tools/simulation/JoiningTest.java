@@ -58,16 +58,6 @@ final class JoiningTest {
         }
     }
 
-    /** What shard 0 keeps goes into every archive and backup. */
-    @Test
-    void theLedgerDoesNotKeepATokensSeal() {
-        try (var script = new Script(1)) {
-            done(script, script.node(0).tokens().issue("token", HOURS.toMicros(1), "secret")).join();
-            assertThat(done(script, script.node(1).tokens().admit("token", script.cluster.applicant(3, true))).join()
-                    .seal()).isEmpty();
-        }
-    }
-
     @Test
     void aTokenIsRefusedIfItIsUnknownRevokedOrExpiredOrTheReleaseIsOld() {
         try (var script = new Script(1)) {
@@ -81,7 +71,7 @@ final class JoiningTest {
             done(script, script.node(1).tokens().revoke(JoinTokens.idOf("revoked"))).join();
             assertRefused(script, "revoked", machine, "has been revoked");
 
-            done(script, script.node(1).tokens().issue("brief", 5_000_000, "")).join();
+            done(script, script.node(1).tokens().issue("brief", 5_000_000)).join();
             script.runFor(6);
             assertRefused(script, "brief", machine, "has expired");
             assertThat(script.cluster.map().members()).hasSize(3);
@@ -290,7 +280,7 @@ final class JoiningTest {
     }
 
     private static void issue(Script script, String token) {
-        done(script, script.cluster.running().getFirst().tokens().issue(token, HOURS.toMicros(1), "")).join();
+        done(script, script.cluster.running().getFirst().tokens().issue(token, HOURS.toMicros(1))).join();
     }
 
     private static void join(Script script, int name, boolean takesReplicas) {

@@ -3,7 +3,6 @@ package org.payledger.ledger.gateway.history;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -46,10 +45,8 @@ public final class Searches {
     private final Calls calls;
     private final Snapshots snapshots;
     private final Traces traces;
-    private final BooleanSupplier isAtVersion7;
 
-    public Searches(Calls calls, Snapshots snapshots, BooleanSupplier isAtVersion7) {
-        this.isAtVersion7 = isAtVersion7;
+    public Searches(Calls calls, Snapshots snapshots) {
         this.calls = calls;
         this.snapshots = snapshots;
         traces = new Traces(calls);
@@ -62,9 +59,6 @@ public final class Searches {
 
     /** Payments as they are now. By charge or refund, those that show it now, or for which it was generated. */
     public CompletableFuture<PaymentList> payments(SearchBy by, String text, @Nullable String cursor, int limit) {
-        if (by == SearchBy.REFUND && !isAtVersion7.getAsBoolean())
-            throw new Unavailable("refunds are indexed only once an operator has run `payledger cluster finalize`",
-                    false);
         return payments(by, text, cursor, limit, payment -> shows(payment, by, text));
     }
 
@@ -124,7 +118,7 @@ public final class Searches {
         return calls
                 .read(shard,
                         new Query.Indexed(from.by, from.text, from.time, position, from.asOf, count,
-                                (isAtVersion7.getAsBoolean() && Boolean.TRUE.equals(from.paymentsOnly)) ? true : null))
+                                Boolean.TRUE.equals(from.paymentsOnly) ? true : null))
                 .thenApply(reply -> {
                     if (reply instanceof Reply.Transactions(List<Recorded> rows, boolean full))
                         return new Merge.Slice<>(shard, rows, full);

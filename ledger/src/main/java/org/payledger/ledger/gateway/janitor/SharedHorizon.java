@@ -31,9 +31,7 @@ final class SharedHorizon {
     }
 
     CompletableFuture<?> runIfDue() {
-        if (gateway.clusterVersion() < Gateway.VERSION_6 || calls.clock() < nextRoundMicros)
-            return completedFuture(true);
-        return run();
+        return calls.clock() < nextRoundMicros ? completedFuture(true) : run();
     }
 
     CompletableFuture<?> run() {

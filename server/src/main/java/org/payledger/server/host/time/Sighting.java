@@ -8,8 +8,7 @@ import org.payledger.ledger.shard.state.Stopwatch;
  * The last log entry that one replica knows of, and how much time it knows to have passed since that was written.
  *
  * @param dateMicros the leader's date in the entry
- * @param outOfMemory whether the replica's node has no memory for more keys, so that its leader should take none. Only release 0.5.0 says so
- * @param role null from release 0.5.0
+ * @param outOfMemory only holds its place in the format
  * @param lapse present if the replica is out of step, and its own machine's monotonic clock has measured the age
  */
 public record Sighting(int shard, Stopwatch reading, long dateMicros, long ageMicros, boolean outOfMemory,
