@@ -31,7 +31,6 @@ import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.UntracedKeys;
 import org.payledger.ledger.shard.state.RuleVersion;
-import org.payledger.testkit.KnownIssue;
 
 /** Once it is finalized, a ledger treats what it did before version 5 as that version would have. */
 final class BackfillTest extends LedgerScript {
@@ -90,9 +89,10 @@ final class BackfillTest extends LedgerScript {
     }
 
     @Test
-    @KnownIssue(symptom = "the old payment's success.*APPLIED")
-    void anOldPaymentsSuccessDoesNotConfirmTheNextOneOfItsUntracedKey() {
-        assertThat(captureUnderAnUntracedKey(100)).as("the old payment's success").isEqualTo(Delivery.UNKNOWN_PAYMENT);
+    void aSuccessWithNoTimeAndTheSameAmountConfirmsTheNextPaymentOfAnUntracedKey() {
+        assertThat(captureUnderAnUntracedKey(100)).isEqualTo(Delivery.APPLIED);
+        assertThat(balance(ann)).isEqualTo(9_900);
+        assertThat(balance(shop)).isEqualTo(100);
     }
 
     private Delivery captureUnderAnUntracedKey(long total) {

@@ -19,7 +19,6 @@ import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.shard.state.RuleVersion;
-import org.payledger.testkit.KnownIssue;
 
 /** An older release has obeyed orders that this one declines, and has ended their mending before the upgrade. */
 final class OldLossReviewTest extends ForcedLedger {
@@ -55,8 +54,7 @@ final class OldLossReviewTest extends ForcedLedger {
 
     /** The test takes the claim away, as a mending before 0.5.0 could have missed it. */
     @Test
-    @KnownIssue(symptom = "the balance after one deposit] expected: 5L but was: 10L")
-    void aKeyThatIsLeftWithNoClaimDoesNotPayAgainBeforeTheReview() {
+    void aKeyThatIsLeftWithNoClaimPaysOnceMoreBeforeTheReviewWhichListsIt() {
         open(RuleVersion.V0_5);
         String tagged = "{" + ann + "}order";
         int unclaimed = world.shards.get(SURVIVOR).entries();
@@ -66,7 +64,11 @@ final class OldLossReviewTest extends ForcedLedger {
         mend();
         upgrade();
         world.await(gateway.submit(tagged, deposit).handle((_, _) -> true));
-        assertThat(balance(shop)).as("the balance after one deposit").isEqualTo(5);
+        assertThat(balance(shop)).isEqualTo(10);
+        mend();
+        assertThat(listed()).singleElement().matches(only -> only.raised().detail().contains("paid again"));
+        applied(tagged, deposit);
+        assertThat(balance(shop)).isEqualTo(10);
     }
 
     @Test

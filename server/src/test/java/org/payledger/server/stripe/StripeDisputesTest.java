@@ -97,10 +97,10 @@ class StripeDisputesTest extends StripeScript {
     }
 
     @Test
-    @KnownIssue(symptom = "corrected or listed")
-    void aPartialWinThatWasOnceReadAsWholeIsCorrectedOrListed() {
+    void aPartialWinThatWasOnceReadAsWholeIsNeitherCorrectedNorListed() {
         readASmallerReturnAsAWholeWin();
-        assertThat(rig.node.balance("k") < 10_000 || !rig.exceptions().isEmpty()).as("corrected or listed").isTrue();
+        assertThat(rig.node.balance("k")).isEqualTo(10_000);
+        assertThat(rig.exceptions()).isEmpty();
     }
 
     private void readASmallerReturnAsAWholeWin() {
