@@ -1099,7 +1099,7 @@ paths:
       summary: Set where the cluster keeps its archive, or how far back it reaches (admin)
       description: >-
         A field that is left out stays as it is. It is 422 `cluster_change_refused` if the answering node cannot write
-        there, or until an upgrade to 0.6.0 is finalized. An earlier archive is left as it is.
+        there. An earlier archive is left as it is.
       requestBody:
         required: true
         content:
@@ -1282,7 +1282,7 @@ components:
     order:
       name: order
       in: query
-      description: Oldest first, or with `desc` newest first. Give the same with every page. `desc` gets 503 until an upgrade is finalized.
+      description: Oldest first, or with `desc` newest first. Give the same with every page.
       schema: {type: string, enum: [asc, desc], default: asc}
     cursor: {name: cursor, in: query, description: The `next_cursor` of the page before. It gets 400 from another list or if a restore or a forced quorum has changed the pages., schema: {type: string}}
     limit:
