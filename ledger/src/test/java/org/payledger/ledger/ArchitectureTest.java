@@ -39,7 +39,7 @@ final class ArchitectureTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             shard   | state time journal cases accounts keys payments moves orders recovery .
-            gateway | calls accounts notices orders history moves . recovery janitor
+            gateway | calls accounts notices orders history moves . recovery legacy janitor
             """)
     void eachPackageUsesOnlyThoseBeforeIt(String parent, String order) {
         String root = "org.payledger.ledger." + parent;

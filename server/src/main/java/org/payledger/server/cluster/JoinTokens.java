@@ -53,7 +53,8 @@ public record JoinTokens(ClusterContext node) {
     /** Records a new token, and completes with when it expires. */
     public CompletableFuture<Long> issue(String token, long lifeMicros) {
         return node.register().latest().thenCompose(map -> {
-            var terms = new Terms(Secrets.hash(token), node.gossip().requireMicros() + lifeMicros, map.era(), "", false);
+            var terms = new Terms(Secrets.hash(token), node.gossip().requireMicros() + lifeMicros, map.era(), "",
+                    false);
             return node.register().gateway
                     .call(ledger -> ledger.compareAndSet(registerOf(idOf(token)), 0, CODEC.encode(terms)))
                     .thenApply(_ -> terms.expiresMicros);

@@ -15,7 +15,7 @@ import org.payledger.consensus.ConsensusOptions;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.calls.ShardPort;
-import org.payledger.ledger.gateway.janitor.FailedCharges;
+import org.payledger.ledger.gateway.legacy.FailedCharges;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.net.Network;
 import org.payledger.runtime.Loop;

@@ -4,7 +4,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.payledger.ledger.gateway.Gateway;
-import org.payledger.ledger.gateway.janitor.FailedCharges;
+import org.payledger.ledger.gateway.legacy.FailedCharges;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.PaymentView;

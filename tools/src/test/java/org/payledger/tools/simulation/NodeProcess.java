@@ -18,7 +18,7 @@ import org.payledger.consensus.ConsensusOptions;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.consensus.replica.ReplicaDirectory;
 import org.payledger.ledger.gateway.Gateway;
-import org.payledger.ledger.gateway.janitor.FailedCharges;
+import org.payledger.ledger.gateway.legacy.FailedCharges;
 import org.payledger.runtime.Loop;
 import org.payledger.runtime.Loops;
 import org.payledger.server.archive.ArchiveStatus;

@@ -1,4 +1,4 @@
-package org.payledger.ledger.gateway.janitor;
+package org.payledger.ledger.gateway.legacy;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 

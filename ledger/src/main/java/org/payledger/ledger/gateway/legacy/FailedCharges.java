@@ -1,4 +1,4 @@
-package org.payledger.ledger.gateway.janitor;
+package org.payledger.ledger.gateway.legacy;
 
 import java.util.concurrent.CompletableFuture;
 import org.payledger.ledger.gateway.Gateway;

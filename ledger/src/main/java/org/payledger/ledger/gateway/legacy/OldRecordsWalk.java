@@ -1,4 +1,4 @@
-package org.payledger.ledger.gateway.janitor;
+package org.payledger.ledger.gateway.legacy;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -30,11 +30,11 @@ import org.payledger.ledger.protocol.Reply;
  * Goes through a shard's records from before cluster version 7, a page at a time. It has the shard index their refunds, voids
  * and expiries, and list the refunds that may have been taken twice.
  */
-record OldRecordsWalk(Gateway gateway, int shard, FailedCharges charges) {
+public record OldRecordsWalk(Gateway gateway, int shard, FailedCharges charges) {
     private static final int PAYMENTS_AT_ONCE = 16;
 
     /** Returns whether there may be more to do. */
-    CompletableFuture<Boolean> step() {
+    public CompletableFuture<Boolean> step() {
         long since = gateway.calls.clock();
         return gateway.calls.read(shard, new Query.UnindexedRecords()).thenCompose(reply -> {
             if (!(reply instanceof Reply.Unindexed(long after, List<Recorded> page))) return completedFuture(false);
