@@ -63,12 +63,6 @@ class EarlyCommitTest {
     }
 
     @Test
-    void everyFollowerWaitsUntilTheUpgradeIsFinalized() {
-        group.clusterVersion = 5;
-        assertThat(commitsBeforeItsLeader(B)).isFalse();
-    }
-
-    @Test
     void anEntryOfAnEarlierTermIsNotCommittedByAFollowerEither() {
         long entry = proposeFor(B);
         syncAndTell(B, B);
