@@ -49,6 +49,9 @@ public interface AppliedLog {
      */
     CompletableFuture<Optional<LogMark>> termStartOfDropped(Arbiter.History history, long index);
 
+    /** The first entry of an entry's term, if the replica has had both and the one before. The mark has no members. */
+    CompletableFuture<Optional<LogMark>> termStartOf(Arbiter.History history, long index);
+
     /** If the replica is in a lineage, it stops leading, and does not stand again before its {@link Arbiter} agrees. */
     void suspend(Arbiter.History history);
 

@@ -16,8 +16,10 @@ import org.payledger.consensus.ConsensusException;
 import org.payledger.consensus.LogEntry;
 import org.payledger.consensus.LogMark;
 import org.payledger.consensus.StateMachine;
+import org.payledger.consensus.checkpoint.Manifest;
 import org.payledger.consensus.core.Lineage;
 import org.payledger.consensus.core.Membership;
+import org.payledger.consensus.core.Position;
 import org.payledger.consensus.core.Raft;
 import org.payledger.consensus.core.RaftLog;
 import org.payledger.consensus.replica.Opening.Plan;
@@ -100,6 +102,36 @@ final class LocalLog implements AppliedLog {
                 .flatMap(run -> run.checkpointer.latest().termStartOf(index)
                         .map(start -> LogReader.markOf(run.lineage, start, Membership.NONE))),
                 loop);
+    }
+
+    @Override
+    public CompletableFuture<Optional<LogMark>> termStartOf(History history, long index) {
+        return CompletableFuture.supplyAsync(() -> Optional.ofNullable(runs.get())
+                .filter(run -> history.equals(history()) && index <= run.raft.log().last().index())
+                .flatMap(run -> termStartIn(run, index)
+                        .map(start -> LogReader.markOf(run.lineage, start, Membership.NONE))),
+                loop);
+    }
+
+    /** A checkpoint's list of terms may have begun in the middle of its first, and so may the log. */
+    private static Optional<Position> termStartIn(Run<?> run, long index) {
+        var log = run.raft.log();
+        Manifest checkpoint = run.checkpointer.latest();
+        long base = log.base().index();
+        Optional<Position> listed = checkpoint.termStartOf(index)
+                .filter(start -> start.index() == 1 || !start.equals(checkpoint.termStarts().getFirst()));
+        if (index <= base) return listed;
+        long term = log.at(index).term();
+        long first = index;
+        for (long before = base; before + 1 < first;) {
+            long middle = (before + first) >>> 1;
+            if (log.at(middle).term() == term) first = middle;
+            else
+                before = middle;
+        }
+        return first == 1 || first > base + 1
+                ? Optional.of(log.at(first))
+                : listed.filter(start -> start.term() == term);
     }
 
     @Override

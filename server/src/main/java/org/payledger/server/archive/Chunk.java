@@ -15,8 +15,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Fixed;
+import org.payledger.codec.Since;
 import org.payledger.consensus.LogEntry;
+import org.payledger.consensus.LogMark;
 import org.payledger.server.objects.BadObject;
 import org.payledger.server.objects.ObjectStore;
 
@@ -28,10 +31,20 @@ public final class Chunk {
     /**
      * @param lastHash of the last entry and all before it
      * @param checksum of the compressed entries
+     * @param termStart of the last entry's term, if the chunk's writer knew it
      */
     public record Head(String cluster, int shard, long first, long last, @Fixed long lastHash, Standing end,
-            @Fixed long checksum) {}
+            @Fixed long checksum, @Since(FULL_VERSION) @Nullable TermStart termStart) {}
 
+    /** The first entry of a term. It is random, so it tells apart two histories that have each held one election. */
+    public record TermStart(long term, long index, @Fixed long hash) {
+        public static TermStart of(LogMark mark) {
+            return new TermStart(mark.term(), mark.index(), mark.hash());
+        }
+    }
+
+    /** From this cluster version on, a chunk has a spare and a term's start. An earlier release could not prune or read those. */
+    public static final int FULL_VERSION = 8;
     /** The greatest index that a name can hold. */
     static final long BEYOND_ALL = 999_999_999_999_999_999L;
     /** Enough for most heads. */
@@ -58,7 +71,8 @@ public final class Chunk {
         return name.matches("[0-9]{18}");
     }
 
-    static Chunk of(String cluster, int shard, long first, List<LogEntry> entries, Standing end) throws IOException {
+    static Chunk of(String cluster, int shard, long first, List<LogEntry> entries, Standing end,
+            @Nullable TermStart termStart) throws IOException {
         var compressed = new ByteArrayOutputStream(
                 entries.stream().mapToInt(entry -> entry.data().length).sum() / 2 + 256);
         try (var out = new DataOutputStream(
@@ -74,7 +88,7 @@ public final class Chunk {
         }
         byte[] body = compressed.toByteArray();
         var head = new Head(cluster, shard, first, first + entries.size() - 1, entries.getLast().hash(), end,
-                checksum(body, 0, body.length));
+                checksum(body, 0, body.length), termStart);
         byte[] sealed = HEAD.seal(head);
         return new Chunk(head, ByteBuffer.allocate(Integer.BYTES + sealed.length + body.length).putInt(sealed.length)
                 .put(sealed).put(body).array());
@@ -94,10 +108,15 @@ public final class Chunk {
                 bytes);
     }
 
-    List<LogEntry> entries(ObjectStore store, String name) throws IOException {
+    /** Whether its entries match the head's checksum. */
+    boolean isWhole() {
         int start = (int) bodyStart(bytes);
-        if (checksum(bytes, start, bytes.length - start) != head.checksum())
-            throw BadObject.damaged(store, name, "the checksum does not match");
+        return checksum(bytes, start, bytes.length - start) == head.checksum();
+    }
+
+    /** It must be {@linkplain #isWhole whole}. */
+    List<LogEntry> entries() throws IOException {
+        int start = (int) bodyStart(bytes);
         List<LogEntry> entries = new ArrayList<>();
         try (var in = new DataInputStream(new BufferedInputStream(
                 new ZstdInputStreamNoFinalizer(new ByteArrayInputStream(bytes, start, bytes.length - start)),

@@ -122,6 +122,11 @@ public final class LastState {
         return archive.entryAt(extent, termStart.index()).filter(entry -> entry.hash() != termStart.hash()).isPresent();
     }
 
+    /** Whether the term in which it ends is known to have begun with another entry than this. It reads nothing. */
+    public boolean beganOtherThan(LogMark termStart) {
+        return last.termStart() != null && !last.termStart().equals(Chunk.TermStart.of(termStart));
+    }
+
     /** See {@link ShardArchive#agreesWith}. */
     public Optional<Boolean> agreesWith(LogMark committed) throws IOException {
         return archive.agreesWith(committed, all);

@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.payledger.server.objects.BadObject;
 import org.payledger.server.objects.DirectoryStore;
+import org.payledger.server.objects.Folder;
 import org.payledger.server.objects.ObjectStore;
 import org.payledger.server.objects.ObjectStore.Listed;
 import org.payledger.storage.lsm.CheckpointFiles;
@@ -105,14 +106,14 @@ public final class Pruner {
         long firstNeeded = hasEnded
                 ? Chunk.BEYOND_ALL
                 : left.stream().mapToLong(Checkpoint.Name::chunk).min().orElse(0);
-        pruneLog(folder + ShardArchive.LOG, firstNeeded, pins);
+        pruneLog(archive.log(stretch).folder(), firstNeeded, pins);
         for (Checkpoint.Name name : Stream.concat(left.stream(), pins.stream().map(RestorePoint.Route::checkpoint))
                 .toList())
             noteFilesOf(stretch, name);
         if (!hasEnded) return;
         for (String rest : List.of(ShardArchive.LOG, ShardArchive.CHECKPOINTS, ShardArchive.KEPT, ShardArchive.REACH,
                 ""))
-            store.delete(folder + rest);
+            new Folder(store, folder).deleteBoth(rest);
     }
 
     /** A damaged checkpoint may yet be put right, and might need any file that is older than itself. */
@@ -135,7 +136,7 @@ public final class Pruner {
         String folder = archive.folderOf(extent.stretch());
         List<Listed> latest = last == null
                 ? store.list(folder + ShardArchive.CHECKPOINTS)
-                : store.list(folder + ShardArchive.LOG, Chunk.nameOf(last.first() - 1));
+                : archive.log(extent.stretch()).folder().listEither(Chunk.nameOf(last.first() - 1), "");
         return !latest.isEmpty() && latest.stream().allMatch(each -> isOld(each, extent.untilMicros()));
     }
 
@@ -149,14 +150,14 @@ public final class Pruner {
         }).count();
     }
 
-    private void pruneLog(String folder, long firstNeeded, List<RestorePoint.Route> pins) throws IOException {
-        for (Listed chunk : store.list(folder, "", Chunk.nameOf(firstNeeded))) {
+    private void pruneLog(Folder log, long firstNeeded, List<RestorePoint.Route> pins) throws IOException {
+        for (Listed chunk : log.listEither("", Chunk.nameOf(firstNeeded))) {
             String name = DirectoryStore.withoutDraft(chunk.name());
             // A young chunk precedes every checkpoint only if its own is missing. The next leader still has to go on from it.
             if (!Chunk.isName(name) || chunk.modifiedMillis() >= nowMillis - window.toMillis()) continue;
             long first = Long.parseLong(name);
             if (pins.stream().noneMatch(pin -> pin.checkpoint().chunk() <= first && first <= pin.lastChunk()))
-                store.delete(folder + chunk.name());
+                log.deleteBoth(chunk.name());
         }
     }
 

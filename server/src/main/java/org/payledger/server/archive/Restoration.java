@@ -51,7 +51,7 @@ public record Restoration(String location, RestorePoint point, List<String> revo
 
     /**
      * Makes the new cluster's archive hold the history that had left the nodes, and reads all of it. It warns of each object that
-     * is missing or damaged.
+     * has no sound copy.
      *
      * @param archive its store, or null if that is the one which is restored from
      * @param scratch a file that it may write and delete
@@ -64,7 +64,7 @@ public record Restoration(String location, RestorePoint point, List<String> revo
             List<BadObject> faults;
             try {
                 faults = archive == null
-                        ? source.faultsOf(name)
+                        ? source.lostOf(name)
                         : new VolumeFiles(archive, ledgerId, name.shard()).copy(name, source, scratch);
             } catch (BadObject e) {
                 faults = List.of(e);

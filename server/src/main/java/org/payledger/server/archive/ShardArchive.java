@@ -5,12 +5,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.LogEntry;
 import org.payledger.consensus.LogMark;
 import org.payledger.server.objects.BadObject;
+import org.payledger.server.objects.Folder;
 import org.payledger.server.objects.ObjectStore;
 import org.payledger.storage.lsm.CheckpointFiles;
 
@@ -29,7 +32,7 @@ public record ShardArchive(ClusterArchive cluster, int shard) {
         return cluster.store();
     }
 
-    /** Looks at every stretch, in three or so requests for each. */
+    /** Looks at every stretch, in five or so requests for each. */
     public List<Extent> survey() throws IOException {
         List<Extent> extents = new ArrayList<>();
         for (Stretch stretch : stretches())
@@ -43,13 +46,18 @@ public record ShardArchive(ClusterArchive cluster, int shard) {
     }
 
     /**
-     * Adds the chunk that begins at an index, unless another replica has.
+     * Adds the chunk that begins at an index and its spare, unless another replica has.
      *
      * @return the head of the chunk that is there. If it is another's, compare its last hash before going on after it
      */
+    public Chunk.Head append(Stretch stretch, long first, List<LogEntry> entries, Standing end,
+            Chunk.@Nullable TermStart termStart) throws IOException {
+        return log(stretch).add(Chunk.of(cluster.cluster(), shard, first, entries, end, termStart), true);
+    }
+
+    /** The same for a cluster before {@link Chunk#FULL_VERSION}, whose chunks have no spares. */
     public Chunk.Head append(Stretch stretch, long first, List<LogEntry> entries, Standing end) throws IOException {
-        Chunk chunk = Chunk.of(cluster.cluster(), shard, first, entries, end);
-        return store().create(chunkName(stretch, first), chunk.bytes) ? chunk.head : head(stretch, first);
+        return log(stretch).add(Chunk.of(cluster.cluster(), shard, first, entries, end, null), false);
     }
 
     /** Gives a stretch that begins with the shard's first entry its checkpoint, which is the empty state. */
@@ -90,7 +98,11 @@ public record ShardArchive(ClusterArchive cluster, int shard) {
 
     /** Notes beside a stretch's log that this has reached a time, which shows it if the log's end is lost. */
     public void noteReach(Stretch stretch, long timeMicros, Path scratch) throws IOException {
-        replace(folderOf(stretch) + REACH, REACH_FORMAT.seal(new Reach(timeMicros)), scratch);
+        try {
+            store().upload(folderOf(stretch) + REACH, Files.write(scratch, REACH_FORMAT.seal(new Reach(timeMicros))));
+        } finally {
+            Files.deleteIfExists(scratch);
+        }
     }
 
     /** The latest such time, or -1. */
@@ -102,20 +114,12 @@ public record ShardArchive(ClusterArchive cluster, int shard) {
         }
     }
 
-    void replace(String name, byte[] bytes, Path scratch) throws IOException {
-        try {
-            store().upload(name, Files.write(scratch, bytes));
-        } finally {
-            Files.deleteIfExists(scratch);
-        }
-    }
-
     void add(Stretch stretch, Checkpoint.Name name, Checkpoint checkpoint) throws IOException {
         store().create(folderOf(stretch) + CHECKPOINTS + name.text(), Checkpoint.FORMAT.seal(checkpoint));
     }
 
     List<Stretch> stretches() throws IOException {
-        return store().list(folder()).stream().flatMap(each -> Stretch.parse(each.name()).stream()).toList();
+        return new Folder(store(), folder()).listEither("", "").stream().flatMap(each -> Stretch.parse(each.name()).stream()).toList();
     }
 
     List<Checkpoint.Name> checkpoints(Stretch stretch) throws IOException {
@@ -123,16 +127,16 @@ public record ShardArchive(ClusterArchive cluster, int shard) {
                 .flatMap(each -> Checkpoint.Name.parse(each.name()).stream()).toList();
     }
 
+    ChunkCopies log(Stretch stretch) {
+        return new ChunkCopies(new Folder(store(), folderOf(stretch) + LOG), cluster.cluster(), shard);
+    }
+
     Chunk.Head head(Stretch stretch, long first) throws IOException {
-        String name = chunkName(stretch, first);
-        byte[] start = store().read(name, Chunk.HEAD_BYTES);
-        boolean isLonger = start.length == Chunk.HEAD_BYTES && Chunk.bodyStart(start) > start.length;
-        return open(name, first, isLonger ? store().read(name) : start).head;
+        return log(stretch).head(first);
     }
 
     List<LogEntry> entries(Stretch stretch, long first) throws IOException {
-        String name = chunkName(stretch, first);
-        return open(name, first, store().read(name)).entries(store(), name);
+        return log(stretch).entries(first);
     }
 
     /** Whether the log of a mark's lineage has the mark's entry, and no other in its place. Empty if no sound chunk shows that. */
@@ -148,9 +152,7 @@ public record ShardArchive(ClusterArchive cluster, int shard) {
     Optional<LogEntry> entryAt(Extent extent, long index) throws IOException {
         long from = extent.checkpoints().stream().mapToLong(Checkpoint.Name::chunk).filter(chunk -> chunk <= index)
                 .max().orElse(1);
-        List<Long> firsts = store()
-                .list(folderOf(extent.stretch()) + LOG, Chunk.nameOf(from - 1), Chunk.nameOf(index + 1)).stream()
-                .map(ObjectStore.Listed::name).filter(Chunk::isName).map(Long::parseLong).toList();
+        NavigableSet<Long> firsts = log(extent.stretch()).list(from, index + 1).navigableKeySet();
         if (firsts.isEmpty()) return Optional.empty();
         try {
             return entries(extent.stretch(), firsts.getLast()).stream().skip(index - firsts.getLast()).findFirst();
@@ -167,10 +169,6 @@ public record ShardArchive(ClusterArchive cluster, int shard) {
         return folder() + stretch.folder();
     }
 
-    String chunkName(Stretch stretch, long first) {
-        return folderOf(stretch) + LOG + Chunk.nameOf(first);
-    }
-
     private Extent survey(Stretch stretch) throws IOException {
         List<Checkpoint.Name> checkpoints = checkpoints(stretch);
         String damage = null;
@@ -178,11 +176,9 @@ public record ShardArchive(ClusterArchive cluster, int shard) {
         List<Long> starts = Stream.concat(checkpoints.reversed().stream().map(Checkpoint.Name::chunk), Stream.of(1L))
                 .toList();
         for (long start : starts) {
-            List<String> chunks = store().list(folderOf(stretch) + LOG, Chunk.nameOf(start - 1)).stream()
-                    .map(ObjectStore.Listed::name).filter(Chunk::isName).toList();
-            for (String name : chunks.reversed()) {
+            for (long first : log(stretch).list(start, Chunk.BEYOND_ALL).descendingKeySet()) {
                 try {
-                    return new Extent(stretch, checkpoints, head(stretch, Long.parseLong(name)), damage);
+                    return new Extent(stretch, checkpoints, head(stretch, first), damage);
                 } catch (BadObject e) {
                     damage = e.getMessage();
                 }
@@ -196,14 +192,6 @@ public record ShardArchive(ClusterArchive cluster, int shard) {
         if (checkpoint.mark().index() != name.index())
             throw BadObject.damaged(store(), folder + name.text(), "it holds another checkpoint");
         return checkpoint;
-    }
-
-    private Chunk open(String name, long first, byte[] bytes) throws IOException {
-        Chunk chunk = Chunk.open(store(), name, bytes);
-        if (chunk.head.first() != first || chunk.head.shard() != shard
-                || !chunk.head.cluster().equals(cluster.cluster()))
-            throw BadObject.damaged(store(), name, "it holds another chunk");
-        return chunk;
     }
 
     private String folder() {

@@ -9,6 +9,7 @@
  * cluster-ID/revoked/HASH                    one for each API key that was ever revoked
  * cluster-ID/shard-N/files/NAME              the store's files, shared by the checkpoints
  * cluster-ID/shard-N/STRETCH/log/INDEX       a chunk of the log, named by its first entry
+ * cluster-ID/spare-N/STRETCH/log/INDEX       its second copy; written after it
  * cluster-ID/shard-N/STRETCH/checkpoints/..  the files of one state; written after them
  * cluster-ID/shard-N/STRETCH/kept/..         the same, once only a backup needs it
  * TIME.backup                                a named restore point

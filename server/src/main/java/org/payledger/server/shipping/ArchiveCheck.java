@@ -159,7 +159,15 @@ record ArchiveCheck(Loop loop, Maps maps, Volumes volumes, Silence silence) {
                 .thenCompose(lacks -> log.termStartOfDropped(end.history(), end.index())
                         .thenComposeAsync(start -> lacks || start.isEmpty()
                                 ? completedFuture(lacks)
-                                : loop.offload(Loop.Workers.URGENT, () -> state.differsFrom(start.get())), loop));
+                                : differsInItsTerm(log, state, start.get()), loop));
+    }
+
+    /** @param known the first entry of the term that the replica knows of, which may not be the term's first */
+    private CompletableFuture<Boolean> differsInItsTerm(AppliedLog log, LastState state, LogMark known) {
+        return log.termStartOf(state.end().history(), state.end().index())
+                .thenComposeAsync(start -> start.filter(state::beganOtherThan).isPresent()
+                        ? completedFuture(true)
+                        : loop.offload(Loop.Workers.URGENT, () -> state.differsFrom(known)), loop);
     }
 
     /** Whether the replica may be forced as it is. */

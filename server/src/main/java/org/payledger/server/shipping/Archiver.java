@@ -226,7 +226,7 @@ public final class Archiver implements AutoCloseable {
                 shippers.computeIfAbsent(host.number(),
                         _ -> new Shipper(host, loop, maps, current, archiving.chunkEvery(),
                                 new Checkpointing(host, loop, network, current, archiving.checkpointEvery()), peers,
-                                logChecks.computeIfAbsent(host, _ -> new LogCheck(host, loop, current, peers,
+                                logChecks.computeIfAbsent(host, _ -> new LogCheck(host, loop, maps, current, peers,
                                         directory.data().resolve("chunk-" + host.number() + ".draft"))),
                                 arbitration, this::show));
             }

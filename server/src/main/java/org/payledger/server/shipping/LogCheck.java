@@ -15,14 +15,16 @@ import org.payledger.server.archive.Chunk;
 import org.payledger.server.archive.Extent;
 import org.payledger.server.archive.RouteReader;
 import org.payledger.server.archive.ShardArchive;
+import org.payledger.server.cluster.Maps;
 import org.payledger.server.host.ShardHost;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes sure, once a minute, that the archive could restore the present state of a shard that this node leads. A bad chunk is
- * written again from the replicas' log. Any other damage calls for a new checkpoint. The log just before a new
- * checkpoint is looked after too, for as long as replicas keep it. It belongs to the cluster's loop.
+ * Makes sure, once a minute, that the archive could restore the present state of a shard that this node leads. A bad copy of
+ * a chunk is mended from the other, and a chunk with none that is sound is written again from the replicas' log. Any other damage
+ * calls for a new checkpoint. The log just before a new checkpoint is looked after so too, for as long as replicas keep it, and
+ * all older log is scrubbed a little at a time. It belongs to the cluster's loop.
  */
 final class LogCheck {
     private static final Logger LOG = LoggerFactory.getLogger(LogCheck.class);
@@ -45,14 +47,14 @@ final class LogCheck {
     private Checkpoint.@Nullable Name spoiled;
     private @Nullable String problem;
 
-    LogCheck(ShardHost host, Loop loop, Destination destination, Peers peers, Path scratch) {
+    LogCheck(ShardHost host, Loop loop, Maps maps, Destination destination, Peers peers, Path scratch) {
         this.host = host;
         this.loop = loop;
         this.destination = destination;
         this.peers = peers;
         this.scratch = scratch;
         archive = destination.archive.shard(host.number());
-        reader = new RouteReader(archive);
+        reader = new RouteReader(archive, maps::clusterVersion, scratch);
         checkedNanos = loop.nanoTime();
     }
 
@@ -67,8 +69,12 @@ final class LogCheck {
         return spoiled;
     }
 
-    /** The last chunk waits for its turn, since only the next one says where it must end. */
-    void runIfDue(Extent extent, LogMark latest, int chunkBytes) {
+    /**
+     * The last chunk waits for its turn, since only the next one says where it must end.
+     *
+     * @param extent the one of {@code all} that the leader adds to
+     */
+    void runIfDue(Extent extent, List<Extent> all, LogMark latest, int chunkBytes) {
         Chunk.Head last = extent.last();
         if (busy || loop.nanoTime() - checkedNanos < EVERY_NANOS || last == null || extent.checkpoints().isEmpty())
             return;
@@ -76,10 +82,21 @@ final class LogCheck {
         // Looking back comes first, since it can mend the latest checkpoint's first chunk.
         lookBack(extent, last, latest, chunkBytes)
                 .thenCompose(mended -> mended ? completedFuture(true) : checkPresent(extent, last, latest, chunkBytes))
+                .thenCompose(mended -> mended ? completedFuture(true) : scrub(all))
                 .whenComplete((mended, _) -> {
                     busy = false;
                     if (mended == null || !mended) checkedNanos = loop.nanoTime();
                 });
+    }
+
+    private CompletableFuture<Boolean> scrub(List<Extent> all) {
+        long minute = TimeUnit.MICROSECONDS.toMinutes(loop.wallMicros());
+        return destination.write(_ -> {
+            reader.scrub(all, minute)
+                    .forEach(lost -> LOG.error("{}, and has no sound copy. Some times may not be restorable",
+                            lost.getMessage()));
+            return false;
+        });
     }
 
     private CompletableFuture<Boolean> checkPresent(Extent extent, Chunk.Head last, LogMark latest, int chunkBytes) {
@@ -133,7 +150,7 @@ final class LogCheck {
                     List<LogEntry> entries = kept.get().subList(0, (int) count);
                     return destination.write(_ -> {
                         reader.mend(extent.stretch(), before, entries,
-                                after.end().following(before.end(), Shipper.earliestEnd(entries)), scratch);
+                                after.end().following(before.end(), Shipper.earliestEnd(entries)));
                         return true;
                     });
                 }).exceptionally(_ -> false);

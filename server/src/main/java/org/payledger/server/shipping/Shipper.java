@@ -173,7 +173,7 @@ final class Shipper {
             if (more) ship(chunkBytes);
             else if (end != null) {
                 tellReplicas(end, latest);
-                extentOf(end).ifPresent(extent -> check.runIfDue(extent, latest.log(), chunkBytes));
+                extentOf(end).ifPresent(extent -> check.runIfDue(extent, extents, latest.log(), chunkBytes));
             }
         }, loop);
     }
@@ -295,7 +295,8 @@ final class Shipper {
                 end != null ? end.standing().timeMicros() : earliestEnd(entries));
         Long surveyed = identity;
         Set<String> known = Set.copyOf(revoked);
-        return destination.write(found -> {
+        boolean isFull = maps.clusterVersion() >= Chunk.FULL_VERSION;
+        return termStartOf(from, entries).thenComposeAsync(termStart -> destination.write(found -> {
             if (surveyed == null || found != surveyed) return new Written(null, null);
             for (String hash : latest.revoked().get()) {
                 if (!known.contains(hash)) destination.archive.revoke(hash);
@@ -303,8 +304,10 @@ final class Shipper {
             Checkpoint.Name empty = from.last == 0
                     ? archive.addEmptyCheckpoint(from.stretch, start(read, latest))
                     : null;
-            return new Written(archive.append(from.stretch, from.last + 1, entries, standing), empty);
-        }).thenApply(written -> {
+            return new Written(isFull
+                    ? archive.append(from.stretch, from.last + 1, entries, standing, termStart.orElse(null))
+                    : archive.append(from.stretch, from.last + 1, entries, standing), empty);
+        }), loop).thenApplyAsync(written -> {
             Chunk.Head head = written.head;
             if (head == null || !from.equals(tail)) {
                 forget();
@@ -315,7 +318,13 @@ final class Shipper {
                     && head.lastHash() == end.log().hash();
             advance(from.stretch, head, written.emptyCheckpoint, reachedMark ? end : null);
             return head.last() < latest.log().index();
-        });
+        }, loop);
+    }
+
+    private CompletableFuture<Optional<Chunk.TermStart>> termStartOf(Tail from, List<LogEntry> entries) {
+        return host.replica().appliedLog().termStartOf(from.stretch.history(), from.last + entries.size())
+                .thenApply(start -> start.filter(mark -> mark.term() == entries.getLast().term())
+                        .map(Chunk.TermStart::of));
     }
 
     private void advance(Stretch stretch, Chunk.Head head, Checkpoint.@Nullable Name added, @Nullable Mark reached) {

@@ -124,11 +124,7 @@ final class VolumeChecks {
         VolumeFiles.Name name = VolumeFiles.Name.of(volume);
         List<BadObject> left = files.faultsOf(name, files.sizes(), known.object()::equals);
         if (left.isEmpty()) left = files.faultsOf(name);
-        try {
-            if (!left.isEmpty() && files.copy(name, files.spares(), scratch).isEmpty()) return Optional.empty();
-        } catch (BadObject _) {
-            // The root is bad in both.
-        }
+        if (!left.isEmpty() && files.mend(name, scratch)) return Optional.empty();
         String former = volume.former();
         if (!left.isEmpty() && former != null
                 && files.copy(name, volumes.at(former, volume.shard()), scratch).isEmpty())

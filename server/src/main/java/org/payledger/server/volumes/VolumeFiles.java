@@ -2,7 +2,6 @@ package org.payledger.server.volumes;
 
 import com.github.luben.zstd.Zstd;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,12 +25,13 @@ import org.payledger.ledger.protocol.Era;
 import org.payledger.ledger.protocol.Subject;
 import org.payledger.ledger.protocol.Volume;
 import org.payledger.server.objects.BadObject;
+import org.payledger.server.objects.Folder;
 import org.payledger.server.objects.ObjectStore;
 
 /**
  * The objects of one shard's volumes, in one store.
  *
- * @param isSpare whether these are an archive's second copies, which are read only to mend the first
+ * @param isSpare whether these are an archive's {@linkplain Folder#spares second copies}
  */
 public record VolumeFiles(ObjectStore store, long ledgerId, int shard, boolean isSpare) {
     /** A volume without its place. */
@@ -104,9 +104,9 @@ public record VolumeFiles(ObjectStore store, long ledgerId, int shard, boolean i
         return parts.matches() ? OptionalLong.of(Long.parseLong(parts.group(1))) : OptionalLong.empty();
     }
 
-    /** Every volume that has been written here, even if no catalogue came to list it. */
+    /** Every volume that is here or among the spares, even if no catalogue came to list it. */
     public List<Name> list() throws IOException {
-        return store.list(folder()).stream().map(object -> NAME.matcher(object.name()))
+        return folder().listEither("", "").stream().map(object -> NAME.matcher(object.name()))
                 .filter(parts -> parts.matches() && parts.group(4).equals(ROOT))
                 .map(parts -> new Name(shard, Long.parseLong(parts.group(1)),
                         new Digest(HexFormat.fromHexDigitsToLong(parts.group(2)),
@@ -118,15 +118,15 @@ public record VolumeFiles(ObjectStore store, long ledgerId, int shard, boolean i
     public void requireUpTo(long floor) throws IOException {
         NavigableSet<Long> ends = new TreeSet<>(List.of(0L));
         for (Name volume : list()) {
-            if (volume.first <= floor && ends.contains(volume.first - 1)) ends.add(root(volume).era.last());
+            if (volume.first <= floor && ends.contains(volume.first - 1)) ends.add(folder().readEither(copy -> root(copy, volume)).era.last());
         }
         if (!ends.contains(floor))
-            throw BadObject.lacking(store, folder(), "the volume with record " + (ends.headSet(floor).last() + 1));
+            throw BadObject.lacking(store, folder().path(), "the volume with record " + (ends.headSet(floor).last() + 1));
     }
 
     /** Some bytes of a root or a piece, unchecked. */
     public byte[] read(String name, long from, int mostBytes) throws IOException {
-        return store.read(folder() + name, from, mostBytes);
+        return folder().read(name, from, mostBytes);
     }
 
     /** Reads all of a volume, and throws {@link BadObject} if any of it is missing or damaged. */
@@ -140,9 +140,28 @@ public record VolumeFiles(ObjectStore store, long ledgerId, int shard, boolean i
         return faultsOf(volume, _ -> true);
     }
 
+    /** The same, but only of the objects whose spares are bad too. */
+    public List<BadObject> lostOf(Name volume) throws IOException {
+        List<BadObject> lost = new ArrayList<>();
+        List<Piece> pieces;
+        try {
+            pieces = folder().readEither(copy -> root(copy, volume)).pieces;
+        } catch (BadObject e) {
+            return List.of(e);
+        }
+        for (Piece piece : pieces) {
+            try {
+                folder().readEither(copy -> whole(copy, piece));
+            } catch (BadObject e) {
+                lost.add(e);
+            }
+        }
+        return lost;
+    }
+
     /** Each object's size, by name. */
     public Map<String, Long> sizes() throws IOException {
-        return store.list(folder()).stream()
+        return folder().list("", "").stream()
                 .collect(Collectors.toMap(ObjectStore.Listed::name, ObjectStore.Listed::bytes));
     }
 
@@ -181,13 +200,13 @@ public record VolumeFiles(ObjectStore store, long ledgerId, int shard, boolean i
      */
     public List<BadObject> copy(Name volume, Source source, UnaryOperator<String> origin, Path scratch)
             throws IOException {
-        byte[] root = held(volume.root());
+        byte[] root = folder().held(volume.root());
         boolean lacksRoot = !digestOf(root).equals(volume.digest);
         if (lacksRoot) root = source.read(volume.root(), 0);
         if (!digestOf(root).equals(volume.digest)) throw damaged(origin.apply(volume.root()));
         List<BadObject> faults = new ArrayList<>();
         for (Piece piece : Root.CODEC.decode(root).pieces) {
-            if (isSound(piece, held(piece.name()))) continue;
+            if (isSound(piece, folder().held(piece.name()))) continue;
             try {
                 byte[] bytes = source.read(piece.name(), piece.bytes);
                 if (isSound(piece, bytes)) put(piece.name(), bytes, scratch);
@@ -211,7 +230,12 @@ public record VolumeFiles(ObjectStore store, long ledgerId, int shard, boolean i
 
     /** Mends a volume from its spares if one of its objects, which it reads, is bad. */
     public void mendIfBad(Name volume, String object, Path scratch) throws IOException {
-        if (!faultsOf(volume, piece -> piece.name().equals(object)).isEmpty()) copiesAll(volume, spares(), scratch);
+        if (!faultsOf(volume, piece -> piece.name().equals(object)).isEmpty()) mend(volume, scratch);
+    }
+
+    /** Brings what is bad here from the spares. Returns whether the volume is then whole. */
+    public boolean mend(Name volume, Path scratch) throws IOException {
+        return copiesAll(volume, spares(), scratch);
     }
 
     private boolean copiesAll(Name volume, VolumeFiles from, Path scratch) throws IOException {
@@ -227,12 +251,18 @@ public record VolumeFiles(ObjectStore store, long ledgerId, int shard, boolean i
     }
 
     Root root(Name volume) throws IOException {
-        return Root.CODEC.decode(checked(volume.root(), read(volume.root()), volume.digest));
+        return root(folder(), volume);
+    }
+
+    private static Root root(Folder copy, Name volume) throws IOException {
+        byte[] bytes = copy.read(volume.root());
+        if (!digestOf(bytes).equals(volume.digest)) throw damaged(copy.describe(volume.root()));
+        return Root.CODEC.decode(bytes);
     }
 
     Head head(Piece piece) throws IOException {
         return Head.CODEC
-                .decode(checked(piece.name(), store.read(folder() + piece.name(), piece.headBytes), piece.digest));
+                .decode(checked(piece.name(), read(piece.name(), 0, piece.headBytes), piece.digest));
     }
 
     /** A block's items, one after another. */
@@ -240,22 +270,23 @@ public record VolumeFiles(ObjectStore store, long ledgerId, int shard, boolean i
         int from = piece.headBytes + block.offset;
         return Zstd.decompress(wholePiece != null
                 ? Arrays.copyOfRange(wholePiece, from, from + block.bytes)
-                : checked(piece.name(), store.read(folder() + piece.name(), from, block.bytes), block.digest),
+                : checked(piece.name(), read(piece.name(), from, block.bytes), block.digest),
                 block.plainBytes);
     }
 
     byte[] whole(Piece piece) throws IOException {
-        return checked(piece, read(piece.name()));
+        return whole(folder(), piece);
+    }
+
+    private static byte[] whole(Folder copy, Piece piece) throws IOException {
+        byte[] bytes = copy.read(piece.name());
+        if (!isSound(piece, bytes)) throw damaged(copy.describe(piece.name()));
+        return bytes;
     }
 
     /** A name fixes the contents, so this can only ever replace a damaged object by a sound one, however late it takes effect. */
     void put(String name, byte[] bytes, Path scratch) throws IOException {
-        if (store.create(folder() + name, bytes) || Arrays.equals(held(name), bytes)) return;
-        try {
-            store.upload(folder() + name, Files.write(scratch, bytes));
-        } finally {
-            Files.deleteIfExists(scratch);
-        }
+        folder().put(name, bytes, scratch);
     }
 
     static Digest digestOf(byte[] bytes) {
@@ -263,25 +294,11 @@ public record VolumeFiles(ObjectStore store, long ledgerId, int shard, boolean i
     }
 
     private byte[] read(String name) throws IOException {
-        return store.read(folder() + name);
-    }
-
-    /** No bytes if it is missing. */
-    private byte[] held(String name) throws IOException {
-        try {
-            return read(name);
-        } catch (BadObject _) {
-            return new byte[0];
-        }
+        return folder().read(name);
     }
 
     private byte[] checked(String name, byte[] bytes, Digest digest) throws BadObject {
         if (!digestOf(bytes).equals(digest)) throw damaged(describe(name));
-        return bytes;
-    }
-
-    private byte[] checked(Piece piece, byte[] bytes) throws BadObject {
-        if (!isSound(piece, bytes)) throw damaged(describe(piece.name()));
         return bytes;
     }
 
@@ -298,11 +315,12 @@ public record VolumeFiles(ObjectStore store, long ledgerId, int shard, boolean i
     }
 
     private String describe(String name) {
-        return store.describe(folder() + name);
+        return folder().describe(name);
     }
 
-    private String folder() {
-        return "ledger-" + HexFormat.of().toHexDigits(ledgerId) + (isSpare ? "/spare-" : "/shard-") + shard + "/";
+    private Folder folder() {
+        var first = new Folder(store, "ledger-" + HexFormat.of().toHexDigits(ledgerId) + "/shard-" + shard + "/");
+        return isSpare ? first.spares() : first;
     }
 
     private static String stem(long first, Digest digest) {

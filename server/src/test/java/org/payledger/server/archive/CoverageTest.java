@@ -20,6 +20,6 @@ final class CoverageTest {
     private static Extent forced(int rank, long fromMicros, long endMicros, Growth... growth) {
         var end = new Standing(endMicros, 0, 0, List.of(growth), 2, List.of(), List.of(fromMicros), 0, null, null);
         return new Extent(new Stretch(rank, 1, rank, 1), List.of(new Checkpoint.Name(1, fromMicros, 2)),
-                new Chunk.Head("cluster", 0, 2, 3, 0, end, 0), null);
+                new Chunk.Head("cluster", 0, 2, 3, 0, end, 0, null), null);
     }
 }

@@ -176,17 +176,28 @@ abstract sealed class Vault implements AutoCloseable permits DirectoryVault, Buc
         return lacking;
     }
 
-    /** Reads all of a backup's old history. */
+    /** Reads all of a backup's old history, and returns what has no sound copy. */
     final List<BadObject> faultsOfHistory(RestorePoint backup) throws IOException {
         List<BadObject> all = new ArrayList<>(backup.gapsIn(store));
         for (VolumeFiles.Name volume : backup.volumesIn(store)) {
             List<BadObject> faults = faultsByVolume.get(volume);
             if (faults == null)
-                faults = new VolumeFiles(store, backup.rules().ledgerId(), volume.shard()).faultsOf(volume);
+                faults = lostOf(new VolumeFiles(store, backup.rules().ledgerId(), volume.shard()), volume);
             faultsByVolume.put(volume, faults);
             all.addAll(faults);
         }
         return all;
+    }
+
+    /** No node learns of damage that is found here, so it is mended at once. */
+    private List<BadObject> lostOf(VolumeFiles files, VolumeFiles.Name volume) throws IOException {
+        if (files.faultsOf(volume).isEmpty()) return List.of();
+        try {
+            if (files.mend(volume, scratch().resolve("piece"))) return List.of();
+        } catch (IOException _) {
+            // This user may not write there. The backup is whole all the same, if the spares are sound.
+        }
+        return files.lostOf(volume);
     }
 
     final CheckpointFiles filesOf(RestorePoint.Cut cut) throws IOException {

@@ -112,7 +112,7 @@ class DamagedSourceTest {
         try (TestCluster old = ledgers.startNew("old")) {
             open(old, "ann");
             await(old, "restorable_until");
-            flipLastBit(chunksIn(ledgers.folderOf(old)).getFirst());
+            flipLastBit(SmallLedgers.withoutSpare(chunksIn(ledgers.folderOf(old)).getFirst()));
             TestCluster.Run refused = backUp(old, archive);
             assertThat(refused.status()).as("%s", refused).isOne();
             assertThat(refused.err()).contains("is damaged", "back up to another place");
@@ -135,6 +135,7 @@ class DamagedSourceTest {
         Path stretch = Disk.list(folder.resolve("shard-0")).getFirst();
         Path afterGap = Path
                 .of(stretch.toString().replaceFirst("[0-9]+$", "" + Long.parseLong(last.getFileName().toString())));
+        Files.deleteIfExists(SmallLedgers.spareOf(last));
         Files.move(last, Files.createDirectories(afterGap.resolve("log")).resolve(last.getFileName()));
         assertThat(ledgers.restore("new", "--from", archive).err()).contains("goes on after a gap", "--as-of");
         Disk.deleteTree(afterGap);

@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.payledger.client.LedgerClient;
 import org.payledger.client.model.NewTransfer;
-import org.payledger.testkit.KnownIssue;
 import org.payledger.tools.cluster.LocalCluster;
 import org.payledger.tools.cluster.TestCluster;
 
@@ -36,7 +35,6 @@ class OldHistoryAtHandTest {
     }
 
     @Test
-    @KnownIssue(symptom = "the backup into the archive.*piece.*expected: 0 but was: 4")
     void aBackupIntoTheArchiveIsWholeThoughOnlyAPiecesSpareIsSound() throws Exception {
         try (TestCluster old = start()) {
             makeAnEvictedTransfer(old);

@@ -40,6 +40,7 @@ class PartialArchivesTest {
         assertRefused(ledgers.restore("new", "--from", archive), added.toString(), "no checkpoint", "--as-of");
 
         Disk.deleteTree(added);
+        Disk.deleteTree(SmallLedgers.spareOf(added));
         TestCluster.Run refused = ledgers.restore("new", "--from", archive);
         assertRefused(refused, "nothing of shard 1", "--as-of");
         String time = refused.err().strip().replaceFirst("(?s).*--as-of ", "");

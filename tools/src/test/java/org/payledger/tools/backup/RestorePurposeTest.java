@@ -91,9 +91,10 @@ class RestorePurposeTest {
             archived(second, "bob");
             successor = ledgers.folderOf(second).toString();
         }
-        List<Path> chunks = SmallLedgers.find(old, "/log/[0-9]+");
+        List<Path> chunks = SmallLedgers.find(old, "/shard-[0-9]+/.*/log/[0-9]+");
         Path hole = chunks.get(chunks.size() - 2);
         Files.delete(hole);
+        Files.delete(SmallLedgers.spareOf(hole));
 
         assertRefused(ledgers.restore("copy", "--from", old), hole + " is missing", successor, "--as-of");
         // A restore by 0.6.0 left no claim.

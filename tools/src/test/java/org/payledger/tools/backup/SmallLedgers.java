@@ -98,9 +98,12 @@ record SmallLedgers(Path root) {
 
     /** Damages the spare of an object of old history, so that the nodes cannot mend it. Returns the object. */
     static Path withoutSpare(Path object) throws IOException {
-        String folder = object.resolveSibling("").getFileName().toString().replace("shard-", "spare-");
-        Files.writeString(object.resolveSibling("").resolveSibling(folder).resolve(object.getFileName()), "rot");
+        Files.writeString(spareOf(object), "rot");
         return object;
+    }
+
+    static Path spareOf(Path object) {
+        return Path.of(object.toString().replace("/shard-", "/spare-"));
     }
 
     private TestCluster.Run write(String command, String name, Object... options) throws IOException {

@@ -115,7 +115,9 @@ class OverruledTransactionsTest {
                 awaitArchive(cluster, ledger);
             awaitArchive(cluster, ledger);
             cluster.nodes().kill(0);
-            Files.delete(chunksIn(archive).get(whole));
+            Path hole = chunksIn(archive).get(whole);
+            Files.delete(hole);
+            Files.delete(Path.of(hole.toString().replace("/shard-", "/spare-")));
             String offered = takeOver(dir, archive).err().replaceFirst("(?s).*(20\\d\\d-\\S+Z).*", "$1");
             assertThat(takeOver(dir, archive, "--as-of", offered).status()).isZero();
 

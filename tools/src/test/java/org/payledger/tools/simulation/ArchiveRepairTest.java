@@ -11,9 +11,13 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.consensus.LogEntry;
 import org.payledger.server.archive.Checkpoint;
+import org.payledger.server.archive.Chunk;
 import org.payledger.server.archive.ClusterArchive;
+import org.payledger.server.archive.ShardArchive;
 import org.payledger.server.shipping.CopyRequest;
 import org.payledger.testkit.KnownIssue;
 
@@ -27,9 +31,9 @@ final class ArchiveRepairTest {
     void aBadChunkIsWrittenAgain(boolean isDeleted) throws IOException {
         archive.depositAndShip();
         long time = archive.depositAndShip();
-        String chunk = archive.store.namesWith("/log/").getLast();
+        String chunk = archive.store.chunks().getLast();
         archive.depositAndShip();
-        spoil(archive.store, chunk, isDeleted);
+        spoilBoth(chunk, isDeleted);
         archive.script.runFor(70);
         assertThat(archive.balanceAt(time)).isEqualTo(2);
         assertThat(archive.balanceAfterADeposit()).isEqualTo(4);
@@ -41,10 +45,9 @@ final class ArchiveRepairTest {
     void damageThatTheLogCannotRepairIsReportedUntilANewCheckpointPassesIt(String kind) throws IOException {
         archive.depositAndShip();
         archive.depositAndShip();
-        String object = archive.store.namesWith(kind).getLast();
+        List<String> objects = archive.store.namesWith(kind).stream().filter(name -> name.contains("/shard-")).toList();
         archive.depositAndShip();
-        archive.store.namesWith(kind).stream().filter(name -> name.compareTo(object) <= 0)
-                .forEach(name -> spoil(archive.store, name, false));
+        objects.forEach(name -> spoilBoth(name, false));
         archive.cluster.demand("a problem", () -> archive.problems().toString().contains("is damaged"));
         archive.script.runFor(70);
         assertThat(archive.balanceAfterADeposit()).isEqualTo(4);
@@ -123,10 +126,10 @@ final class ArchiveRepairTest {
     void aTimeBeforeTheLatestCheckpointCanBeRestoredThoughItsChunkWasLost() throws IOException {
         archive.depositAndShip();
         long time = archive.depositAndShip();
-        String chunk = archive.store.namesWith("/log/").getLast();
+        String chunk = archive.store.chunks().getLast();
         archive.depositAndShip();
         archive.passDays(1, 1);
-        spoil(archive.store, chunk, true);
+        spoilBoth(chunk, true);
         archive.script.runFor(130);
         assertThat(archive.balanceAt(time)).isEqualTo(2);
     }
@@ -140,9 +143,9 @@ final class ArchiveRepairTest {
         archive.depositAndShip();
         Checkpoint.Name latest = new ClusterArchive(archive.store, archive.cluster.map().cluster()).shard(0).survey()
                 .getLast().checkpoints().getLast();
-        List<String> chunks = archive.store.namesWith("/log/");
+        List<String> chunks = archive.store.chunks();
         int after = chunks.indexOf(archive.store.namesWith("/log/%018d".formatted(latest.chunk())).getFirst());
-        chunks.subList(after - 1, after + 1).forEach(chunk -> spoil(archive.store, chunk, true));
+        chunks.subList(after - 1, after + 1).forEach(chunk -> spoilBoth(chunk, true));
 
         archive.script.runFor(200);
 
@@ -151,11 +154,10 @@ final class ArchiveRepairTest {
     }
 
     @Test
-    @KnownIssue(symptom = "/log/[0-9]{18} is missing")
     void aLostChunkComesBackThoughNoReplicaHasItsLog() throws IOException {
         archive.depositAndShip();
         long time = archive.depositAndShip();
-        String chunk = archive.store.namesWith("/log/").getLast();
+        String chunk = archive.store.chunks().getLast();
         archive.depositAndShip();
         archive.passDays(1, 1);
         archive.takeCheckpoints();
@@ -205,9 +207,9 @@ final class ArchiveRepairTest {
     void aBadChunkIsWrittenAgainThoughNoLeaderLastsAMinute() throws IOException {
         archive.depositAndShip();
         long time = archive.depositAndShip();
-        String chunk = archive.store.namesWith("/log/").getLast();
+        String chunk = archive.store.chunks().getLast();
         archive.depositAndShip();
-        spoil(archive.store, chunk, true);
+        spoilBoth(chunk, true);
         for (int turn = 0; turn < 5; turn++) {
             archive.cluster.isolate(archive.cluster.leadersOf(0).getFirst());
             archive.script.runFor(5);
@@ -218,11 +220,10 @@ final class ArchiveRepairTest {
     }
 
     @Test
-    @KnownIssue(symptom = "/log/[0-9]{18} is missing")
     void aLostChunkIsWrittenAgainThoughNoProcessLastsAMinute() throws IOException {
         archive.depositAndShip();
         long time = archive.depositAndShip();
-        String chunk = archive.store.namesWith("/log/").getLast();
+        String chunk = archive.store.chunks().getLast();
         archive.depositAndShip();
         spoil(archive.store, chunk, true);
         for (int turn = 0; turn < 4; turn++) {
@@ -273,6 +274,75 @@ final class ArchiveRepairTest {
             assertThat(archive.store.objects).containsKey(lost);
         }
         assertThat(archive.problems()).isEmpty();
+    }
+
+    /** It rots in place, long after it was read back and the replicas have dropped its entries. */
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void eitherCopyOfAnOldChunkIsMendedFromTheOther(boolean isSpare, boolean isDeleted) throws IOException {
+        archive.depositAndShip();
+        long time = archive.depositAndShip();
+        String chunk = archive.store.chunks().getLast();
+        archive.script.runFor(70);
+        archive.passDays(1, 1);
+        archive.takeCheckpoints();
+        archive.script.runFor(70);
+        String copy = isSpare ? Eras.spareOf(chunk) : chunk;
+        byte[] sound = archive.store.read(copy);
+
+        spoil(archive.store, copy, isDeleted);
+
+        assertThat(archive.balanceAt(time)).isEqualTo(2);
+        archive.script.runFor(330);
+        assertThat(archive.store.read(copy)).isEqualTo(sound);
+        assertThat(archive.problems()).isEmpty();
+    }
+
+    @Test
+    void theSparesAloneRestoreTheLatestTime() throws IOException {
+        archive.depositAndShip();
+        archive.depositAndShip();
+        archive.script.runFor(5);
+        archive.script.kill(0, 1, 2);
+
+        archive.store.chunks().forEach(archive.store.objects::remove);
+
+        assertThat(archive.planner().latest().missing()).isEmpty();
+        assertThat(archive.balanceAt(archive.planner().latest().plan().point())).isEqualTo(2);
+    }
+
+    @Test
+    void aLateWriterDoesNotPutAnotherChunkInPlaceOfOneWhoseSpareIsLeft() throws IOException {
+        archive.depositAndShip();
+        archive.script.runFor(5);
+        archive.script.kill(0, 1, 2);
+        ShardArchive shard = new ClusterArchive(archive.store, archive.cluster.map().cluster()).shard(0);
+        Chunk.Head end = shard.ends().getLast();
+        String chunk = archive.store.chunks().getLast();
+        archive.store.objects.remove(chunk);
+
+        assertThat(shard.append(shard.survey().getLast().stretch(), end.first(),
+                List.of(new LogEntry(1, 9, 0, new byte[0])), end.end(), null)).isEqualTo(end);
+        assertThat(archive.store.read(chunk)).isEqualTo(archive.store.read(Eras.spareOf(chunk)));
+    }
+
+    @Test
+    void chunksGetSparesOnlyOnceTheUpgradeIsFinalized() throws IOException {
+        try (var old = new ArchiveScript(Plan.beforeFinalizing(), 7)) {
+            old.depositAndShip();
+            old.script.runFor(70);
+            assertThat(old.store.namesWith("/spare-")).isEmpty();
+            List<String> chunks = old.store.chunks();
+
+            old.script.change(0, map -> map.atClusterVersion(Chunk.FULL_VERSION));
+            old.script.runFor(130);
+
+            assertThat(old.store.objects.keySet()).containsAll(chunks.stream().map(Eras::spareOf).toList());
+        }
+    }
+
+    private void spoilBoth(String object, boolean deletes) {
+        archive.store.copiesOf(object).forEach(copy -> spoil(archive.store, copy, deletes));
     }
 
     private void loseSpareOf(String object) {

@@ -286,9 +286,13 @@ final class Archives {
     }
 
     private void damage() {
-        List<String> names = bucket.store.namesWith("cluster-");
-        if (names.isEmpty()) return;
-        String name = names.get(random.nextInt(names.size()));
+        List<String> names = bucket.store.namesWith("cluster-").stream().filter(name -> !name.contains("/spare-"))
+                .toList();
+        // The spare is hit too, or else the damage would have no effect.
+        if (!names.isEmpty()) bucket.store.copiesOf(names.get(random.nextInt(names.size()))).forEach(this::damage);
+    }
+
+    private void damage(String name) {
         cluster.diary.note("FAULT: " + name + " is damaged");
         // A restore does without this note, so its damage excuses nothing.
         if (!name.endsWith("/reach")) damaged.add(name);

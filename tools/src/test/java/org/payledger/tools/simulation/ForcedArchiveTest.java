@@ -21,6 +21,8 @@ import org.payledger.server.shipping.CopyRequest.Stage;
 
 /** Node 2 is down while a second deposit is archived, and is then the only survivor. */
 final class ForcedArchiveTest {
+    /** In the names of its objects and of their spares. */
+    private static final String OF_SHARD_0 = "-0/";
     private static final String MOVED = "s3://moved";
 
     @AutoClose
@@ -78,7 +80,7 @@ final class ForcedArchiveTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"cluster-, origin is missing", "shard-0, has no log of the shard"})
+    @CsvSource({"cluster-, origin is missing", "-0/, has no log of the shard"})
     void anEmptyArchiveIsNotTakenForNone(String hidden, String reason) throws IOException {
         payAndLoseTheOthers();
         var mounted = new TreeMap<>(archive.store.objects);
@@ -92,10 +94,12 @@ final class ForcedArchiveTest {
     @ValueSource(booleans = {true, false})
     void theReplicaTakesAllBeforeADamagedChunkAndLeavesTheRestToTheOperator(boolean inItsHead) throws IOException {
         payAndLoseTheOthers();
-        String last = archive.store.namesWith("/log/").getLast();
-        byte[] bytes = Objects.requireNonNull(archive.store.objects.get(last)).bytes();
-        bytes[inItsHead ? 20 : bytes.length - 1] ^= 1;
-        archive.bucket.damaged.add(last);
+        String last = archive.store.chunks().getLast();
+        for (String copy : archive.store.copiesOf(last)) {
+            byte[] bytes = Objects.requireNonNull(archive.store.objects.get(copy)).bytes();
+            bytes[inItsHead ? 20 : bytes.length - 1] ^= 1;
+            archive.bucket.damaged.add(copy);
+        }
         assertThat(archive.fetchCopy(2, 0).toString()).contains(last + " is damaged");
         assertDeclined("--archive none");
         script.terms = ArchiveTerms.WITHOUT;
@@ -180,11 +184,11 @@ final class ForcedArchiveTest {
         script.runFor(2);
         archive.deposit();
         script.runFor(12);
-        List<String> stale = archive.store.namesWith("shard-0");
+        List<String> stale = archive.store.namesWith(OF_SHARD_0);
         archive.setArchive(0, Bucket.SETTINGS.location());
         script.runFor(2);
         script.kill(0, 1);
-        archive.store.objects.keySet().removeIf(name -> name.contains("shard-0") && !stale.contains(name));
+        archive.store.objects.keySet().removeIf(name -> name.contains(OF_SHARD_0) && !stale.contains(name));
         script.start(2);
         assertRefused("has not caught up");
         script.terms = ArchiveTerms.WITHOUT;
@@ -197,12 +201,12 @@ final class ForcedArchiveTest {
         script.runFor(2);
         archive.deposit();
         script.runFor(12);
-        List<String> stale = archive.store.namesWith("shard-0");
+        List<String> stale = archive.store.namesWith(OF_SHARD_0);
         // As at that version, the map says neither when the archive moved nor from where.
         script.change(0, map -> map.withArchive(oldMap.archive()));
         script.runFor(2);
         script.kill(0, 1);
-        archive.store.objects.keySet().removeIf(name -> name.contains("shard-0") && !stale.contains(name));
+        archive.store.objects.keySet().removeIf(name -> name.contains(OF_SHARD_0) && !stale.contains(name));
         script.start(2);
         assertThat(archive.ask(2, 0).stage()).as("the fetch").isEqualTo(Stage.DONE);
     }
@@ -210,13 +214,13 @@ final class ForcedArchiveTest {
     @Test
     void anEmptyFormerArchiveDoesNotKeepThePresentOneFromBeingFetched() throws IOException {
         archive.depositAndShip();
-        List<String> shipped = archive.store.namesWith("shard-0");
+        List<String> shipped = archive.store.namesWith(OF_SHARD_0);
         archive.setArchive(0, MOVED);
         script.runFor(2);
         archive.setArchive(0, Bucket.SETTINGS.location());
         script.kill(0, 1);
-        successor.namesWith("shard-0").forEach(successor.objects::remove);
-        archive.store.objects.keySet().removeIf(name -> name.contains("shard-0") && !shipped.contains(name));
+        successor.namesWith(OF_SHARD_0).forEach(successor.objects::remove);
+        archive.store.objects.keySet().removeIf(name -> name.contains(OF_SHARD_0) && !shipped.contains(name));
         script.start(2);
         assertRefused("has not caught up");
         script.terms = ArchiveTerms.WITHOUT;

@@ -30,7 +30,7 @@ final class MixedHistoriesTest {
             script.runFor(10);
             long later = archive.deposit();
             script.runFor(10);
-            archive.store.objects.keySet().removeIf(name -> name.matches(".*/shard-0/[0-9]+-1-.*"));
+            archive.store.objects.keySet().removeIf(name -> name.matches(".*/(shard|spare)-0/[0-9]+-1-.*"));
 
             for (long time : List.of(after, later))
                 assertThatThrownBy(() -> archive.planner().at(time)).hasMessageContaining("cannot be restored");

@@ -53,6 +53,8 @@ final class PruningTest {
         times.addAll(live(6));
 
         assertThat(archive.store.namesWith("/log/")).hasSizeLessThan(objects);
+        assertThat(archive.store.namesWith("/spare-0/").getFirst())
+                .isEqualTo(Eras.spareOf(archive.store.chunks().getFirst()));
         assertThat(archive.store.namesWith("/checkpoints/")).hasSize(4);
         assertThat(archive.store.namesWith(".manifest")).hasSize(4);
         assertThatThrownBy(() -> archive.planner().at(times.get(8))).hasMessageContaining("cannot be restored");
@@ -137,8 +139,10 @@ final class PruningTest {
         assertThat(archive.balanceAt(point)).isEqualTo(3);
 
         String chunk = archive.store.namesWith("/log/" + "%018d".formatted(route.lastChunk())).getFirst();
-        byte[] bytes = Objects.requireNonNull(archive.store.objects.get(chunk)).bytes();
-        bytes[bytes.length - 1] ^= 1;
+        for (String copy : archive.store.copiesOf(chunk)) {
+            byte[] bytes = Objects.requireNonNull(archive.store.objects.get(copy)).bytes();
+            bytes[bytes.length - 1] ^= 1;
+        }
         assertThatThrownBy(() -> archive.balanceAt(point)).hasMessageContainingAll(chunk + " is damaged", "--as-of");
     }
 }

@@ -5,19 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.consensus.LogEntry;
 import org.payledger.server.archive.Chunk;
 import org.payledger.server.archive.ClusterArchive;
-import org.payledger.server.archive.LastState;
 import org.payledger.server.archive.ShardArchive;
 import org.payledger.server.shipping.ArchiveTerms;
 import org.payledger.server.shipping.CopyRequest;
 import org.payledger.server.shipping.Waiver;
 import org.payledger.simulator.Machine;
-import org.payledger.testkit.KnownIssue;
 
 /** A shard that lacks entries of its own archived log does not serve. */
 final class RolledBackDisksTest extends ArchivedShard {
@@ -27,15 +27,27 @@ final class RolledBackDisksTest extends ArchivedShard {
     }
 
     @Test
-    @KnownIssue(symptom = "the leaders.*Expecting empty")
     void itDoesSoThoughTheTermsAgreeAndTheChunkInWhichThatTermBeganIsGone() throws IOException {
         assertThat(leadersAfterALongOutage(small -> {
             ShardArchive shard = new ClusterArchive(small.store, small.cluster.map().cluster()).shard(0);
-            long term = LastState.ofEachStretch(shard).getLast().endWithTerm().orElseThrow().term();
+            Chunk.Head end = shard.ends().getLast();
+            Chunk.TermStart own = Objects.requireNonNull(end.termStart());
             List<String> earlier = small.store.namesWith("/log/");
-            forgeAnEntry(small, term);
+            shard.append(shard.survey().getLast().stretch(), end.last() + 1,
+                    List.of(new LogEntry(own.term(), 9, 0, new byte[0])), end.end(),
+                    new Chunk.TermStart(own.term(), own.index(), ~own.hash()));
             earlier.forEach(small.store.objects::remove);
         })).as("the leaders").isEmpty();
+    }
+
+    @Test
+    void aShardWithOneHistoryServesOnThoughThatChunkIsGone() throws IOException {
+        assertThat(leadersAfterALongOutage(small -> loseAllButTheLastChunk(small.store))).hasSize(1);
+    }
+
+    private static void loseAllButTheLastChunk(SimulatedStore store) {
+        store.chunks().reversed().stream().skip(1).flatMap(chunk -> store.copiesOf(chunk).stream())
+                .forEach(store.objects::remove);
     }
 
     private interface Change {
@@ -60,8 +72,8 @@ final class RolledBackDisksTest extends ArchivedShard {
 
     /** With an election in both histories, their terms can be the same. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void disksThatWentBackAreNoticedAfterALongOutageAndTheOperatorChooses(boolean bothElect) throws IOException {
+    @CsvSource({"false, false", "true, false", "true, true"})
+    void disksThatWentBackAreNoticedAfterALongOutageAndTheOperatorChooses(boolean bothElect, boolean isPruned) throws IOException {
         try (var small = new ArchiveScript(Plan.calm().withCheckpointsEvery(1 << 14))) {
             List<Machine> machines = small.cluster.ids().stream().map(small.cluster::machine).toList();
             small.depositAndShip();
@@ -69,6 +81,10 @@ final class RolledBackDisksTest extends ArchivedShard {
             var copies = machines.stream().map(machine -> machine.disk().snapshot()).toList();
             small.script.start(0, 1, 2);
             small.depositAndShip();
+            if (isPruned) {
+                small.depositAndShip();
+                loseAllButTheLastChunk(small.store);
+            }
             for (int id : small.cluster.ids()) {
                 machines.get(id).losePower();
                 machines.get(id).disk().restore(copies.get(id));
@@ -213,13 +229,9 @@ final class RolledBackDisksTest extends ArchivedShard {
     }
 
     private static void forgeAnEntry(ArchiveScript of) throws IOException {
-        forgeAnEntry(of, 9);
-    }
-
-    private static void forgeAnEntry(ArchiveScript of, long term) throws IOException {
         ShardArchive shard = new ClusterArchive(of.store, of.cluster.map().cluster()).shard(0);
         Chunk.Head end = shard.ends().getLast();
-        shard.append(shard.survey().getLast().stretch(), end.last() + 1, List.of(new LogEntry(term, 9, 0, new byte[0])),
+        shard.append(shard.survey().getLast().stretch(), end.last() + 1, List.of(new LogEntry(9, 9, 0, new byte[0])),
                 end.end());
     }
 

@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.payledger.server.objects.BadObject;
 import org.payledger.server.objects.ObjectStore;
 
@@ -101,6 +102,17 @@ final class SimulatedStore implements ObjectStore {
 
     List<String> namesWith(String part) {
         return objects.keySet().stream().filter(name -> name.contains(part)).toList();
+    }
+
+    /** The first copy of each chunk of log. */
+    List<String> chunks() {
+        return namesWith("/log/").stream().filter(name -> name.contains("/shard-")).toList();
+    }
+
+    /** An object, and its spare if it has one. */
+    List<String> copiesOf(String name) {
+        String first = name.replace("/spare-", "/shard-");
+        return Stream.of(first, Eras.spareOf(first)).distinct().filter(objects::containsKey).toList();
     }
 
     void flipBit(String name, RandomGenerator random) {
