@@ -15,4 +15,4 @@ spares that are bad or that a restored cluster lacks, one volume a second.
 **What failed.** In a trial that deleted every object under `ledger-`, as a rule of expiry would, nothing came back. No layout within one store can help there: the loss takes all that the nodes could read.
 `ArchiveRepairTest.aPieceComesBackThoughItsSpareIsLostToo` is expected to fail.
 
-[Copies use spares too](bugs/spares-are-not-used-by-copies.md). A restore that keeps its source as the archive copies nothing, so it names a bad object as before. The log has none, since a lost chunk costs only some past times for a restore.
+[Copies use spares too](bugs/spares-are-not-used-by-copies.md). [The log got spares later](spare-chunks.md).

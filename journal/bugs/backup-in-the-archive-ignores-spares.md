@@ -6,6 +6,8 @@
 
 **Cause.** The mending is in `CutRoutes.read`, which only a backup elsewhere calls, and which must write before it hands a piece over. In the archive, `Vault.faultsOfHistory` reads the first copies itself, and tells no node.
 
-**Open.** No fix was attempted, for lack of time.
+**Fix.** A backup or a restore counts an object as lacking only if both copies are bad. A backup into the archive also mends the first copy, if its user may write there.
 
-**Test.** `OldHistoryAtHandTest.aBackupIntoTheArchiveIsWholeThoughOnlyAPiecesSpareIsSound`, which is expected to fail. The read-only case has none.
+**Test.** `OldHistoryAtHandTest.aBackupIntoTheArchiveIsWholeThoughOnlyAPiecesSpareIsSound`, which was an expected failure.
+
+**Cost.** A volume with a bad object is read up to three times.

@@ -16,6 +16,5 @@ last shipped entry in each checkpoint was not built, since the histories may par
 
 **Cost.** A survey and two chunks are read before each gap.
 
-**What is left.** Nothing is compared if the replica's list of terms began later, as after a repair from the archive, or if the terms agree and the chunk with that term's first entry has gone.
-`RolledBackDisksTest.itDoesSoThoughTheTermsAgreeAndTheChunkInWhichThatTermBeganIsGone` is expected to fail. We tried counting a missing chunk as a difference. That test then passed, but a shard with one history and the same chunks gone,
-as pruning leaves it under a leader of long standing, stopped until an operator forced it. An outage of the archive must not do that, so it was undone. Each chunk's head could carry the hash with which its term began. That was not built.
+**What was left.** Nothing was compared if the terms agreed and the chunk with that term's first entry had gone. We tried counting a missing chunk as a difference. A shard with one history and the same chunks gone,
+as pruning leaves it under a leader of long standing, then stopped until an operator forced it. An outage of the archive must not do that, so it was undone. [Each chunk now names its term's first entry](pruned-term-start-hides-another-history.md).

@@ -15,5 +15,4 @@ We had guessed that a quiet ledger keeps days of log. In fact each replica takes
 
 **Cost.** Ten more listings an hour for each shard, and up to 150 reads for a new leader.
 
-**What is left.** An older chunk is the only copy of its entries, and a later state does not determine them. Its loss spoils the times up to the next checkpoint, and `restore` says so
-(`aLostChunkComesBackThoughNoReplicaHasItsLog`).
+**What was left.** An older chunk was the only copy of its entries, until [chunks got spares](../spare-chunks.md).

@@ -6,6 +6,10 @@
 
 **Cause.** `LogCheck` outlasts a leadership, but not a process. Each process begins its minute anew.
 
-**Open.** No fix was attempted, for lack of time. The tester suggests checking soon after a start, or going by the time of the noted reach.
+**Fix.** [Each chunk has a spare](../spare-chunks.md), which a restore reads in its place, so no check has to come first.
 
-**Test.** `ArchiveRepairTest.aLostChunkIsWrittenAgainThoughNoProcessLastsAMinute`, which is expected to fail.
+**What failed.** In a trial, merely starting the check sooner passed this test and broke two sound ones.
+
+**What is left.** If both copies are lost while no process lasts a minute, nothing notices until one does.
+
+**Test.** `ArchiveRepairTest.aLostChunkIsWrittenAgainThoughNoProcessLastsAMinute`, which was an expected failure.

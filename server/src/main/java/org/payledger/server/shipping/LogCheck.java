@@ -92,7 +92,7 @@ final class LogCheck {
     private CompletableFuture<Boolean> scrub(List<Extent> all) {
         long minute = TimeUnit.MICROSECONDS.toMinutes(loop.wallMicros());
         return destination.write(_ -> {
-            reader.scrub(all, minute)
+            reader.scrub(all, minute).stream().limit(1)
                     .forEach(lost -> LOG.error("{}, and has no sound copy. Some times may not be restorable",
                             lost.getMessage()));
             return false;
