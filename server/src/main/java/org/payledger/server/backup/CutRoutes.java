@@ -7,7 +7,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +47,8 @@ public final class CutRoutes {
     private final Volumes volumes;
     private final IntConsumer awaited;
     private final IntFunction<@Nullable ShardHost> hosts;
+    /** The objects of old history whose parts are read from their spares. */
+    private final Set<String> unmended = ConcurrentHashMap.newKeySet();
 
     /** @param awaited is told of a shard whose time has yet to pass a cut's */
     public CutRoutes(Cuts cuts, IntFunction<@Nullable ShardHost> hosts, IntConsumer awaited, Volumes volumes) {
@@ -95,10 +99,13 @@ public final class CutRoutes {
             return offLoop(() -> {
                 VolumeFiles files = volumes.at(volume.location(), volume.shard());
                 if (offset == 0) {
-                    files.mendIfBad(VolumeFiles.Name.of(volume), name,
-                            cuts.directoryOf(request.parameter()).resolve(name + ".draft"));
+                    Path scratch = cuts.directoryOf(request.parameter()).resolve(name + ".draft");
+                    if (files.mendIfBad(VolumeFiles.Name.of(volume), name, scratch)) unmended.remove(name);
+                    else
+                        unmended.add(name);
                 }
-                return new Response(200, "application/octet-stream", files.read(name, offset, PART_BYTES));
+                VolumeFiles sound = unmended.contains(name) ? files.spares() : files;
+                return new Response(200, "application/octet-stream", sound.read(name, offset, PART_BYTES));
             });
         }
         Path file = cuts.directoryOf(request.parameter()).resolve(name);

@@ -228,9 +228,19 @@ public record VolumeFiles(ObjectStore store, long ledgerId, int shard, boolean i
         return copyOnly(volume, from, scratch);
     }
 
-    /** Mends a volume from its spares if one of its objects, which it reads, is bad. */
-    public void mendIfBad(Name volume, String object, Path scratch) throws IOException {
-        if (!faultsOf(volume, piece -> piece.name().equals(object)).isEmpty()) mend(volume, scratch);
+    /**
+     * Mends a volume from its spares if one of its objects, which it reads, is bad.
+     *
+     * @return false if that failed, as in a read-only archive, and the sound spare must be read instead
+     */
+    public boolean mendIfBad(Name volume, String object, Path scratch) throws IOException {
+        if (faultsOf(volume, piece -> piece.name().equals(object)).isEmpty()) return true;
+        try {
+            mend(volume, scratch);
+            return true;
+        } catch (IOException _) {
+            return !spares().faultsOf(volume, piece -> piece.name().equals(object)).isEmpty();
+        }
     }
 
     /** Brings what is bad here from the spares. Returns whether the volume is then whole. */

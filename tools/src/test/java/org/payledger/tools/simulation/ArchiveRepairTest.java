@@ -3,6 +3,7 @@ package org.payledger.tools.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -10,6 +11,7 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -19,6 +21,7 @@ import org.payledger.server.archive.Chunk;
 import org.payledger.server.archive.ClusterArchive;
 import org.payledger.server.archive.ShardArchive;
 import org.payledger.server.shipping.CopyRequest;
+import org.payledger.server.volumes.VolumeFiles;
 import org.payledger.testkit.KnownIssue;
 
 /** Damage to the archive is found while the nodes can still make up for it. */
@@ -339,6 +342,18 @@ final class ArchiveRepairTest {
 
             assertThat(old.store.objects.keySet()).containsAll(chunks.stream().map(Eras::spareOf).toList());
         }
+    }
+
+    @Test
+    void aBackupIsSentTheSpareOfAPieceThatCannotBeMended(@TempDir Path dir) throws IOException {
+        String piece = evict();
+        String name = piece.replaceFirst(".*/", "");
+        var files = new VolumeFiles(archive.store, archive.cluster.map().rules().ledgerId(), 0);
+        spoil(archive.store, piece, false);
+
+        assertThat(files.mendIfBad(files.list().getFirst(), name, dir.resolve("unwritable/draft"))).isFalse();
+        assertThat(files.mendIfBad(files.list().getFirst(), name, dir.resolve("draft"))).isTrue();
+        assertThat(archive.store.read(piece)).isEqualTo(archive.store.read(Eras.spareOf(piece)));
     }
 
     private void spoilBoth(String object, boolean deletes) {
