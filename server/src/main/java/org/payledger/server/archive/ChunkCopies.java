@@ -104,7 +104,8 @@ record ChunkCopies(Folder folder, String cluster, int shard) {
 
     private Chunk whole(Folder copy, long first) throws IOException {
         Chunk chunk = open(copy, first, copy.read(Chunk.nameOf(first)));
-        if (!chunk.isWhole()) throw BadObject.damaged(copy.describe(Chunk.nameOf(first)), "the checksum does not match");
+        if (!chunk.isWhole())
+            throw BadObject.damaged(copy.describe(Chunk.nameOf(first)), "the checksum does not match");
         return chunk;
     }
 

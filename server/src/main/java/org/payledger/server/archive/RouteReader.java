@@ -95,7 +95,8 @@ public final class RouteReader {
         List<Long> due = Stream.concat(
                 chunks.entrySet().stream().filter(each -> !each.getValue().looksSound(keepsSpares()))
                         .map(Map.Entry::getKey).limit(2 * SCRUBBED_CHUNKS),
-                chunks.keySet().stream().skip((long) slice * SCRUBBED_CHUNKS).limit(SCRUBBED_CHUNKS)).distinct().toList();
+                chunks.keySet().stream().skip((long) slice * SCRUBBED_CHUNKS).limit(SCRUBBED_CHUNKS)).distinct()
+                .toList();
         List<BadObject> lost = new ArrayList<>();
         for (long first : due) {
             try {

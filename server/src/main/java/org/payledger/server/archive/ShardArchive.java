@@ -119,7 +119,8 @@ public record ShardArchive(ClusterArchive cluster, int shard) {
     }
 
     List<Stretch> stretches() throws IOException {
-        return new Folder(store(), folder()).listEither("", "").stream().flatMap(each -> Stretch.parse(each.name()).stream()).toList();
+        return new Folder(store(), folder()).listEither("", "").stream()
+                .flatMap(each -> Stretch.parse(each.name()).stream()).toList();
     }
 
     List<Checkpoint.Name> checkpoints(Stretch stretch) throws IOException {

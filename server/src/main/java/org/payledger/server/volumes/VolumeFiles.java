@@ -118,10 +118,12 @@ public record VolumeFiles(ObjectStore store, long ledgerId, int shard, boolean i
     public void requireUpTo(long floor) throws IOException {
         NavigableSet<Long> ends = new TreeSet<>(List.of(0L));
         for (Name volume : list()) {
-            if (volume.first <= floor && ends.contains(volume.first - 1)) ends.add(folder().readEither(copy -> root(copy, volume)).era.last());
+            if (volume.first <= floor && ends.contains(volume.first - 1))
+                ends.add(folder().readEither(copy -> root(copy, volume)).era.last());
         }
         if (!ends.contains(floor))
-            throw BadObject.lacking(store, folder().path(), "the volume with record " + (ends.headSet(floor).last() + 1));
+            throw BadObject.lacking(store, folder().path(),
+                    "the volume with record " + (ends.headSet(floor).last() + 1));
     }
 
     /** Some bytes of a root or a piece, unchecked. */

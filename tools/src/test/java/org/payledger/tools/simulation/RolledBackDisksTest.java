@@ -73,7 +73,8 @@ final class RolledBackDisksTest extends ArchivedShard {
     /** With an election in both histories, their terms can be the same. */
     @ParameterizedTest
     @CsvSource({"false, false", "true, false", "true, true"})
-    void disksThatWentBackAreNoticedAfterALongOutageAndTheOperatorChooses(boolean bothElect, boolean isPruned) throws IOException {
+    void disksThatWentBackAreNoticedAfterALongOutageAndTheOperatorChooses(boolean bothElect, boolean isPruned)
+            throws IOException {
         try (var small = new ArchiveScript(Plan.calm().withCheckpointsEvery(1 << 14))) {
             List<Machine> machines = small.cluster.ids().stream().map(small.cluster::machine).toList();
             small.depositAndShip();
