@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
-import java.util.random.RandomGenerator;
 import org.payledger.server.audit.SimulatedAudit;
 import org.payledger.server.audit.SimulatedComparison;
 import org.payledger.simulator.disk.Crash;
@@ -20,10 +19,13 @@ final class Audits {
     private boolean afresh;
 
     Audits(Cluster cluster) {
-        this.cluster = cluster;
         // On a full machine a comparison can take minutes.
-        RandomGenerator random = cluster.scheduler.random().split();
-        compareCopiesEvery(Duration.ofMillis(250L << random.nextInt(8)));
+        this(cluster, Duration.ofMillis(250L << cluster.scheduler.random().split().nextInt(8)));
+    }
+
+    Audits(Cluster cluster, Duration comparingEvery) {
+        this.cluster = cluster;
+        compareCopiesEvery(comparingEvery);
     }
 
     /** Once a loss has been mended, the books must be right again. */

@@ -61,6 +61,7 @@ final class Cluster {
     final Plan plan;
     final Diary diary;
     final Invariants invariants;
+    final Confirmations confirmations;
     final ShardStops stops = new ShardStops(this);
     final Windows windows;
     final Bucket bucket;
@@ -91,6 +92,7 @@ final class Cluster {
         scheduler = simulation.scheduler();
         random = scheduler.random().split();
         invariants = new Invariants(this);
+        confirmations = new Confirmations(this);
         windows = new Windows(this);
         bucket = new Bucket(scheduler);
         ClusterMap map = new ClusterMap(first.format(), "simulated " + random.nextInt(), 1, plan.replicas(),
