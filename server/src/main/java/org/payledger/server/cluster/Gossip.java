@@ -53,6 +53,7 @@ public final class Gossip {
         /** The version of the map that the last answered ping named. */
         private volatile long announced;
         private volatile List<Integer> fitToLead = List.of();
+        private volatile List<Integer> copies = List.of();
     }
 
     private final Network network;
@@ -105,12 +106,14 @@ public final class Gossip {
     }
 
     /** Starts to ping and to answer. The register is for taking back a node whose addition a forced quorum has lost. */
-    public void start(Supplier<List<Integer>> fitToLead, Census census, MapRegister register) {
+    public void start(Supplier<List<Integer>> fitToLead, Supplier<List<Integer>> copies, Census census,
+            MapRegister register) {
         this.census = census;
         Supplier<byte[]> pong = () -> Codec.of(Pong.class)
                 .encode(new Pong(clock.ownMicros(), maps.current().version(), maps.statedVersion(),
                         fitToLead.get(), warmth.isWarm(), slowness.nanos(), sightings.own(), clock.jumpMicros(),
-                        hindrance.get(), clock.tieBreak.memoryOf(network.self()), loop.nanoTime() / 1000));
+                        hindrance.get(), clock.tieBreak.memoryOf(network.self()), loop.nanoTime() / 1000,
+                        copies.get()));
         network.serve(Service.CLUSTER, (from, request, responder) -> {
             switch (Codec.of(Question.class).decode(request)) {
                 case Question.Ping(long version) -> {
@@ -223,6 +226,10 @@ public final class Gossip {
 
     boolean isFitToLead(int node, int shard) {
         return contact(node).answering && contact(node).fitToLead.contains(shard);
+    }
+
+    boolean hasUncomparedCopy(int node, int shard) {
+        return contact(node).copies.contains(shard);
     }
 
     /** The last entry of a shard that a node has applied, or -1 if it does not say. Never fails. */
@@ -371,7 +378,7 @@ public final class Gossip {
         if (describeHindrance() != null) whenHindered.forEach(Runnable::run);
     }
 
-    private void pingAnew(int node) {
+    void pingAnew(int node) {
         if (!neighbours.contains(node)) return;
         contact(node).askAgain = true;
         ping(node);
@@ -403,6 +410,7 @@ public final class Gossip {
         clock.heard(node, pong.clockMicros(), Objects.requireNonNullElse(pong.jumpMicros(), 0L),
                 loop.nanoTime() - askedNanos);
         contact.fitToLead = pong.fitToLead();
+        contact.copies = Objects.requireNonNullElse(pong.copies(), List.of());
         contact.warm = pong.warm();
         contact.slowness = pong.slowness();
         contact.hindrance = pong.hindrance();

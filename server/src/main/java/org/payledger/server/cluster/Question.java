@@ -36,13 +36,15 @@ sealed interface Question {
      * @param jumpMicros see {@link MedianClock#jumpMicros}
      * @param rememberedMicros see {@link TieBreak}
      * @param monotonicMicros see {@link MedianPace}
+     * @param copies the shards whose replicas on the node are copies that have yet to be compared
      */
     record Pong(long clockMicros, long mapVersion, int clusterVersion, List<Integer> fitToLead, boolean warm,
             long slowness, @Since(value = 5, ignorable = true) @Nullable List<Sighting> sightings,
             @Since(value = 5, ignorable = true) @Nullable Long jumpMicros,
             @Since(value = 6, ignorable = true) @Nullable Hindrance hindrance,
             @Since(value = 7, ignorable = true) @Nullable Long rememberedMicros,
-            @Since(value = 7, ignorable = true) @Nullable Long monotonicMicros) {}
+            @Since(value = 7, ignorable = true) @Nullable Long monotonicMicros,
+            @Since(value = 8, ignorable = true) @Nullable List<Integer> copies) {}
 
     record Reports(List<NodeReport> reports) {}
 

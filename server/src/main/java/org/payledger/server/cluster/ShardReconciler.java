@@ -47,6 +47,8 @@ final class ShardReconciler {
     private Step.@Nullable Add adding;
     /** The last one that failed. */
     private Step.@Nullable Add failed;
+    /** The latest step by the latest map. Two at once could each remove another voter. */
+    private CompletableFuture<Void> stepping = DONE;
 
     ShardReconciler(ClusterContext node, int shard, Replica<?> replica) {
         this.node = node;
@@ -75,7 +77,7 @@ final class ShardReconciler {
             if (isGoalNew()) return DONE;
             if (likely.isEmpty()) return leaveIfSlow();
             if (likely.get().equals(adding)) return DONE;
-            return likely.get() instanceof Step.HandOver(int heir) ? handOver(heir) : stepByLatestMap();
+            return likely.get() instanceof Step.HandOver(int heir) ? handOver(heir) : stepByLatestMap(this::next);
         });
     }
 
@@ -154,13 +156,26 @@ final class ShardReconciler {
     }
 
     /** Membership changes only by the latest map, and only on a leader whose view of the voters is current. */
-    private CompletableFuture<Void> stepByLatestMap() {
-        return node.register().latest().thenCompose(latest -> {
+    private CompletableFuture<Void> stepByLatestMap(Function<ClusterMap, Optional<Step>> choice) {
+        stepping = stepping.exceptionally(_ -> null).thenCompose(_ -> node.register().latest()).thenCompose(latest -> {
             var leads = new CompletableFuture<Boolean>();
             replica.read(() -> leads.complete(true), () -> leads.complete(false));
-            return leads.thenComposeAsync(proved -> next(latest).filter(_ -> proved)
+            return leads.thenComposeAsync(proved -> choice.apply(latest).filter(_ -> proved)
                     .map(step -> take(step, latest.placements().get(shard))).orElse(DONE), loop);
         });
+        return stepping;
+    }
+
+    /** The log has just shown that the heir has caught up, so no round or ping is waited for. If this fails, a round tries again. */
+    private void removePredecessorOf(int heir) {
+        node.gossip().pingAnew(heir);
+        stepByLatestMap(map -> Step.next(map, shard, node.self(), replica.status().members(),
+                node.gossip()::isAnswering, other -> other == heir || node.gossip().isFitToLead(other, shard),
+                other -> other == heir || isUncompared(other)).filter(Step.Remove.class::isInstance));
+    }
+
+    private boolean isUncompared(int voter) {
+        return voter == node.self() ? replica.origin().isCopy() : node.gossip().hasUncomparedCopy(voter, shard);
     }
 
     private boolean isGoalNew() {
@@ -193,7 +208,7 @@ final class ShardReconciler {
 
     private Optional<Step> next(ClusterMap map, IntPredicate answering) {
         return Step.next(map, shard, node.self(), replica.status().members(), answering,
-                other -> node.gossip().isFitToLead(other, shard));
+                other -> node.gossip().isFitToLead(other, shard), this::isUncompared);
     }
 
     private CompletableFuture<Void> take(Step step, Placement from) {
@@ -215,9 +230,12 @@ final class ShardReconciler {
         adding = add;
         replica.addMember(add.node()).whenCompleteAsync((_, failure) -> {
             if (add.equals(adding)) adding = null;
-            if (failure != null) failed = add;
-            if (failure != null)
-                LOG.warn("Could not copy shard {} to node {}: {}", shard, add.node(), failure.getMessage());
+            if (failure == null) {
+                removePredecessorOf(add.node());
+                return;
+            }
+            failed = add;
+            LOG.warn("Could not copy shard {} to node {}: {}", shard, add.node(), failure.getMessage());
         }, loop);
         return DONE;
     }

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 /**
  * One thing that a shard's leader does to bring the shard to its goal. A voter is added before one is removed,
  * and both go through the shard's own log, so a leader that is cut off can change nothing and no step lowers the number
- * of live copies below the goal's.
+ * of live copies below the goal's. Nor does one leave too few replicas of different origins to confirm an answer.
  */
 sealed interface Step {
     /** Copies the shard to a node and makes it a voter. */
@@ -27,9 +27,10 @@ sealed interface Step {
      * The next step, if there is one to take now.
      *
      * @param voters the members according to the shard's log
+     * @param uncompared whether a voter is a copy of another, and so confirms none of its answers yet
      */
     static Optional<Step> next(ClusterMap map, int shard, int self, List<Integer> voters, IntPredicate answering,
-            IntPredicate fitToLead) {
+            IntPredicate fitToLead, IntPredicate uncompared) {
         Placement now = map.placements().get(shard);
         List<Integer> goal = now.goal();
         Integer joining = now.joining();
@@ -45,8 +46,16 @@ sealed interface Step {
                 .min(Comparator.<Integer, Boolean>comparing(node -> node == self || answering.test(node))
                         .thenComparingLong(node -> -zoneMates(map, node, voters).count())
                         .thenComparing(node -> node == self));
-        // Beside a lost voter the newcomer is needed for every majority, so that must not last.
-        if (voters.size() > goal.size() && surplus.filter(node -> node != self && !answering.test(node)).isPresent()) {
+        // A node that answers is not let go while one that stays is behind or down, or while its word is needed.
+        List<Integer> sources = voters.stream()
+                .filter(node -> map.replicas() > 1 && (node == self || answering.test(node)) && !uncompared.test(node))
+                .toList();
+        boolean isNeeded = sources.size() == map.replicas() / 2 + 1 && surplus.filter(sources::contains).isPresent();
+        boolean restSuffice = !isNeeded && voters.stream().filter(goal::contains)
+                .allMatch(node -> node == self || fitToLead.test(node));
+        // Half of four voters are no majority, and a zone may hold that many, so this comes before all else.
+        if (voters.size() > goal.size()
+                && surplus.filter(node -> node != self && (restSuffice || !answering.test(node))).isPresent()) {
             return surplus.map(Remove::new);
         }
         if (joining != null) {
@@ -73,16 +82,10 @@ sealed interface Step {
             return publish(kept, goal);
         }
 
-        boolean restAreFit = voters.stream().filter(goal::contains)
-                .allMatch(node -> node == self || fitToLead.test(node));
         Optional<Step> handOver = goal.stream().limit(goal.contains(self) ? 1 : goal.size())
                 .filter(node -> node != self && voters.contains(node) && fitToLead.test(node)).findFirst()
                 .map(HandOver::new);
-        // A node that answers is not let go while one that stays is behind or down.
-        if (voters.size() > goal.size() && surplus.isPresent() && restAreFit) {
-            if (surplus.get() != self) return surplus.map(Remove::new);
-            if (handOver.isPresent()) return handOver;
-        }
+        if (voters.size() > goal.size() && surplus.isPresent() && restSuffice && handOver.isPresent()) return handOver;
         List<Integer> wanted = goal.stream().filter(node -> !voters.contains(node) && answering.test(node))
                 .sorted(Comparator.comparingLong(node -> zoneMates(map, node, voters)
                         .mapToLong(mate -> mate == self ? 2 : answering.test(mate) ? 1 : 0).sum()))
@@ -91,6 +94,8 @@ sealed interface Step {
                 && voters.stream().allMatch(node -> node == self || answering.test(node));
         for (int node : wanted) {
             if (now.members().contains(node)) return Optional.of(new Add(node));
+            // With a second copy, the voter that it replaces would have to stay until one of them had been compared.
+            if (whole && map.replicas() > 1 && voters.stream().anyMatch(uncompared::test)) continue;
             if (!mayCopy(map, node)) continue;
             if (whole && !goal.contains(self) && zoneMates(map, node, voters).anyMatch(mate -> mate == self)) {
                 // Half of the voters would be in this zone until this leader could leave, so another leads that copy.

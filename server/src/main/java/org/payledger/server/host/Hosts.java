@@ -89,6 +89,11 @@ public final class Hosts implements Sightings {
         return open.values();
     }
 
+    /** The shards whose replicas here are copies that have yet to be compared. */
+    public List<Integer> copies() {
+        return all().stream().filter(host -> host.replica().origin().isCopy()).map(ShardHost::number).toList();
+    }
+
     /** Takes another node's report of its digests, and hands over this one's. Returns false if it has no such replica. */
     public boolean exchangeDigests(int node, byte[] report, Consumer<byte[]> answer) {
         CrossCheck.Report theirs = CrossCheck.Report.CODEC.decode(report);

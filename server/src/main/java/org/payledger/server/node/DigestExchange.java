@@ -8,7 +8,7 @@ import org.payledger.server.host.Hosts;
 import org.payledger.server.host.verification.DigestPeers;
 
 /** Carries replicas' reports of their digests between nodes. */
-record DigestExchange(Network network) implements DigestPeers {
+record DigestExchange(Network network, int replicas) implements DigestPeers {
     private static final long TIMEOUT_MILLIS = 2_000;
 
     void serve(Hosts hosts) {

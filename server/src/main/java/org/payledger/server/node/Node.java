@@ -114,7 +114,7 @@ public final class Node {
                 () -> maps.current().rules().ledgerId(), environment.registry());
         clock = new MedianClock(network.self(), loop::wallMicros, loop::nanoTime);
         var firstTime = new FirstTime(() -> background().call(gateway -> gateway.tick(0)), loop::nanoTime);
-        var digests = new DigestExchange(network);
+        var digests = new DigestExchange(network, maps.current().replicas());
         hosts = new Hosts(environment.directory(),
                 Consensus.start(environment.consensus(), network, loops,
                         new MapRoster(maps, environment.directory(), this::cluster, this::savedMapVersion,
@@ -164,7 +164,7 @@ public final class Node {
     /** Starts to gossip, and to tell those who ask how this node is. */
     public void join(Census census) {
         loop.enter(() -> {
-            cluster.gossip().start(this::fitToLead, census, cluster.register());
+            cluster.gossip().start(this::fitToLead, hosts::copies, census, cluster.register());
             inquests.serve();
             new Chore(loop, "tell every node of the new shards", Duration.ofMillis(100),
                     () -> stopping ? Chore.DONE : rollCall.run(census));

@@ -79,7 +79,7 @@ class GossipTest {
                 new Census(process.network(), () -> Clusters.report(node, 0, List.of())));
         new Gossip(process.network(), loop, peer.maps(), new MedianClock(node, () -> 0, loop::nanoTime), () -> 0,
                 () -> 1)
-                .start(List::of, peer.census(), Clusters.unusedRegister(loop, peer.maps()));
+                .start(List::of, List::of, peer.census(), Clusters.unusedRegister(loop, peer.maps()));
         return peer;
     }
 

@@ -65,7 +65,7 @@ class ShardReconcilerTest {
         Loop loop = process.loops().first();
         var gossip = new Gossip(process.network(), loop, maps, new MedianClock(node, () -> 0, loop::nanoTime), () -> 0,
                 () -> 1);
-        gossip.start(() -> List.of(0), new Census(process.network(), () -> Clusters.report(node, 0,
+        gossip.start(() -> List.of(0), List::of, new Census(process.network(), () -> Clusters.report(node, 0,
                 List.of(Clusters.replica(0, Phase.FOLLOWING, heirIndex, null)))), Clusters.unusedRegister(loop, maps));
         return gossip;
     }

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
 
 class StepTest {
@@ -24,7 +25,7 @@ class StepTest {
                 if (turn < 30 && random.nextInt(4) == 0) leader = voters.get(random.nextInt(voters.size()));
                 if (turn < 30 && random.nextInt(8) == 0)
                     map = map.with(0, new Placement(now.members(), now.joining(), three(random)));
-                Optional<Step> step = Step.next(map, 0, leader, voters, _ -> true, _ -> true);
+                Optional<Step> step = next(map, 0, leader, voters, _ -> true, _ -> true);
                 if (step.isEmpty()) continue;
                 switch (step.get()) {
                     case Step.Add(int node) -> voters.add(node);
@@ -54,7 +55,7 @@ class StepTest {
             int leader = random.nextInt(3);
             for (int turn = 0; turn < 40; turn++) {
                 if (seed % 2 == 1 && turn < 15) leader = voters.get(random.nextInt(voters.size()));
-                switch (Step.next(map, 0, leader, voters, _ -> true, _ -> true).orElse(new Step.HandOver(leader))) {
+                switch (next(map, 0, leader, voters, _ -> true, _ -> true).orElse(new Step.HandOver(leader))) {
                     case Step.Add(int node) -> voters.add(node);
                     case Step.Remove(int node) -> voters.remove(Integer.valueOf(node));
                     case Step.HandOver(int node) -> {
@@ -74,7 +75,7 @@ class StepTest {
     @Test
     void listsAVoterThatAnOldMapLacks() {
         List<Integer> old = List.of(0, 1, 2);
-        assertThat(Step.next(SIX.with(0, new Placement(old, null, old)), 0, 0, List.of(0, 4, 5), _ -> true, _ -> true))
+        assertThat(next(SIX.with(0, new Placement(old, null, old)), 0, 0, List.of(0, 4, 5), _ -> true, _ -> true))
                 .contains(new Step.Publish(new Placement(List.of(0, 1, 2, 4, 5), null, old)));
     }
 
@@ -82,8 +83,8 @@ class StepTest {
     void keepsALiveVoterWhileOneThatStaysIsDown() {
         List<Integer> voters = List.of(0, 1, 2, 3);
         ClusterMap map = SIX.with(0, new Placement(voters, null, List.of(0, 1, 3)));
-        assertThat(Step.next(map, 0, 0, voters, node -> node != 1, node -> node != 1)).isEmpty();
-        assertThat(Step.next(map, 0, 0, voters, _ -> true, _ -> true)).contains(new Step.Remove(2));
+        assertThat(next(map, 0, 0, voters, node -> node != 1, node -> node != 1)).isEmpty();
+        assertThat(next(map, 0, 0, voters, _ -> true, _ -> true)).contains(new Step.Remove(2));
     }
 
     @Test
@@ -92,11 +93,11 @@ class StepTest {
         List<Integer> goal = List.of(0, 1, 3);
         List<Integer> four = List.of(0, 1, 2, 3);
         for (ClusterMap map : List.of(SIX.dead(2), SIX.draining(2))) {
-            assertThat(Step.next(map.with(0, new Placement(voters, null, goal)), 0, 0, voters, node -> node != 2,
+            assertThat(next(map.with(0, new Placement(voters, null, goal)), 0, 0, voters, node -> node != 2,
                     node -> node != 2))
                     .contains(new Step.Publish(new Placement(voters, 3, goal)));
             // Four voters with one lost need all the others, so it goes before anything else is done.
-            assertThat(Step.next(map.with(0, new Placement(voters, 3, goal)), 0, 0, four, node -> node != 2,
+            assertThat(next(map.with(0, new Placement(voters, 3, goal)), 0, 0, four, node -> node != 2,
                     node -> node != 2))
                     .contains(new Step.Remove(2));
         }
@@ -108,31 +109,31 @@ class StepTest {
         ClusterMap map = SIX.withShards(5).with(4, Placement.founding(founders));
         assertThat(map.isFounding(4)).isTrue();
         assertThat(map.with(0, Placement.founding(founders)).isFounding(0)).as("a shard with slots").isFalse();
-        assertThat(Step.next(map, 4, 0, founders, _ -> true, node -> node != 1)).isEmpty();
-        assertThat(Step.next(map, 4, 0, founders, _ -> true, _ -> true))
+        assertThat(next(map, 4, 0, founders, _ -> true, node -> node != 1)).isEmpty();
+        assertThat(next(map, 4, 0, founders, _ -> true, _ -> true))
                 .contains(new Step.Publish(new Placement(founders, null, founders)));
 
-        assertThat(Step.next(map, 4, 2, founders, _ -> true, _ -> true)).contains(new Step.HandOver(0));
+        assertThat(next(map, 4, 2, founders, _ -> true, _ -> true)).contains(new Step.HandOver(0));
 
         List<Integer> without1 = List.of(0, 3, 2);
         map = map.with(4, new Placement(List.of(0, 1), 2, without1));
-        assertThat(Step.next(map, 4, 0, founders, node -> node != 1, node -> node != 1))
+        assertThat(next(map, 4, 0, founders, node -> node != 1, node -> node != 1))
                 .contains(new Step.Publish(new Placement(founders, null, without1)));
     }
 
     @Test
     void takesBackTheMembersThatAForcedQuorumDroppedWhoeverIsJoining() {
         ClusterMap founding = SIX.withShards(5).with(4, Placement.founding(List.of(0, 1, 2)));
-        assertThat(Step.next(founding, 4, 0, List.of(0, 2), _ -> true, node -> node != 1)).contains(new Step.Add(1));
+        assertThat(next(founding, 4, 0, List.of(0, 2), _ -> true, node -> node != 1)).contains(new Step.Add(1));
         ClusterMap copying = SIX.with(0, new Placement(List.of(0, 1, 2), 3, List.of(0, 1, 3)));
-        assertThat(Step.next(copying, 0, 0, List.of(0), node -> node != 3, _ -> false)).contains(new Step.Add(1));
+        assertThat(next(copying, 0, 0, List.of(0), node -> node != 3, _ -> false)).contains(new Step.Add(1));
     }
 
     @Test
     void aForcedSurvivorThatTheMapHasLetGoListsItselfFirst() {
         List<Integer> goal = List.of(5, 1, 3);
         ClusterMap map = SIX.with(0, new Placement(List.of(2, 1), 5, goal));
-        assertThat(Step.next(map, 0, 0, List.of(0), _ -> true, _ -> false))
+        assertThat(next(map, 0, 0, List.of(0), _ -> true, _ -> false))
                 .contains(new Step.Publish(new Placement(List.of(2, 1, 0), 5, goal)));
     }
 
@@ -140,10 +141,10 @@ class StepTest {
     void copiesOneShardAtATimeToANode() {
         List<Integer> voters = List.of(0, 1, 2);
         ClusterMap map = SIX.with(0, new Placement(voters, null, List.of(0, 1, 3)));
-        assertThat(Step.next(map, 0, 0, voters, _ -> true, _ -> true))
+        assertThat(next(map, 0, 0, voters, _ -> true, _ -> true))
                 .contains(new Step.Publish(new Placement(voters, 3, List.of(0, 1, 3))));
         assertThat(
-                Step.next(map.with(1, new Placement(voters, 3, List.of(0, 1, 3))), 0, 0, voters, _ -> true, _ -> true))
+                next(map.with(1, new Placement(voters, 3, List.of(0, 1, 3))), 0, 0, voters, _ -> true, _ -> true))
                 .isEmpty();
     }
 
@@ -153,7 +154,7 @@ class StepTest {
         List<Integer> goal = List.of(0, 1, 3);
         ClusterMap map = SIX.withShards(6).with(0, new Placement(voters, null, goal))
                 .with(4, Placement.founding(goal)).with(5, Placement.founding(List.of(3, 4, 5)));
-        assertThat(Step.next(map, 0, 0, voters, _ -> true, _ -> true))
+        assertThat(next(map, 0, 0, voters, _ -> true, _ -> true))
                 .contains(new Step.Publish(new Placement(voters, 3, goal)));
     }
 
@@ -164,11 +165,11 @@ class StepTest {
         var toNode4 = new Placement(voters, 4, List.of(0, 1, 4));
         var toNode5 = new Placement(voters, 5, List.of(0, 1, 5));
         var waiting = new Placement(voters, null, goal);
-        assertThat(Step.next(SIX.with(0, waiting).with(1, toNode4).with(2, toNode5), 0, 0, voters, _ -> true,
+        assertThat(next(SIX.with(0, waiting).with(1, toNode4).with(2, toNode5), 0, 0, voters, _ -> true,
                 _ -> true)).isEmpty();
         for (ClusterMap map : List.of(SIX.dead(5).with(1, toNode4).with(2, toNode5),
                 SIX.with(1, new Placement(voters, 3, voters)))) {
-            assertThat(Step.next(map.with(0, waiting), 0, 0, voters, _ -> true, _ -> true))
+            assertThat(next(map.with(0, waiting), 0, 0, voters, _ -> true, _ -> true))
                     .contains(new Step.Publish(new Placement(voters, 3, goal)));
         }
     }
@@ -181,7 +182,7 @@ class StepTest {
         List<Integer> voters = new ArrayList<>(List.of(2));
         for (int steps = 0; !map.placements().get(5).isSettled(); steps++) {
             assertThat(steps).isLessThan(20);
-            Step step = Step.next(map, 5, 2, voters, goal::contains, goal::contains).orElseThrow();
+            Step step = next(map, 5, 2, voters, goal::contains, goal::contains).orElseThrow();
             if (step instanceof Step.Add(int node)) voters.add(node);
             else
                 map = map.with(5, ((Step.Publish) step).placement());
@@ -193,13 +194,42 @@ class StepTest {
     void handsBackOnlyToANodeThatHasCaughtUp() {
         List<Integer> voters = List.of(0, 1, 2);
         ClusterMap map = SIX.with(0, new Placement(voters, null, voters));
-        assertThat(Step.next(map, 0, 1, voters, _ -> true, node -> node != 0)).isEmpty();
-        assertThat(Step.next(map, 0, 1, voters, _ -> true, _ -> true)).contains(new Step.HandOver(0));
+        assertThat(next(map, 0, 1, voters, _ -> true, node -> node != 0)).isEmpty();
+        assertThat(next(map, 0, 1, voters, _ -> true, _ -> true)).contains(new Step.HandOver(0));
     }
 
     private static List<Integer> three(Random random) {
         var nodes = new ArrayList<>(List.of(0, 1, 2, 3, 4, 5));
         Collections.shuffle(nodes, random);
         return new ArrayList<>(nodes.subList(0, 3));
+    }
+
+    @Test
+    void removesAReplacedVoterBeforeItsHeirIsPublished() {
+        ClusterMap map = SIX.with(0, new Placement(List.of(0, 1, 2), 3, List.of(0, 1, 3)));
+        assertThat(next(map, 0, 0, List.of(0, 1, 2, 3), _ -> true, _ -> true)).contains(new Step.Remove(2));
+    }
+
+    @Test
+    void aSecondCopyWaitsUntilTheFirstIsComparedUnlessAVoterIsLost() {
+        List<Integer> voters = List.of(0, 1, 3);
+        List<Integer> goal = List.of(0, 3, 4);
+        ClusterMap map = SIX.with(0, new Placement(voters, null, goal));
+        assertThat(Step.next(map, 0, 0, voters, _ -> true, _ -> true, node -> node == 3)).isEmpty();
+        assertThat(Step.next(map, 0, 0, voters, node -> node != 1, node -> node != 1, node -> node == 3))
+                .contains(new Step.Publish(new Placement(voters, 4, goal)));
+    }
+
+    @Test
+    void keepsALiveVoterThatAloneCanConfirmTheLeadersAnswers() {
+        List<Integer> voters = List.of(0, 1, 3, 4);
+        ClusterMap map = SIX.with(0, new Placement(voters, null, List.of(0, 3, 4)));
+        assertThat(Step.next(map, 0, 0, voters, _ -> true, _ -> true, node -> node >= 3)).isEmpty();
+        assertThat(Step.next(map, 0, 0, voters, _ -> true, _ -> true, node -> node == 4)).contains(new Step.Remove(1));
+    }
+
+    private static Optional<Step> next(ClusterMap map, int shard, int self, List<Integer> voters,
+            IntPredicate answering, IntPredicate fitToLead) {
+        return Step.next(map, shard, self, voters, answering, fitToLead, _ -> false);
     }
 }

@@ -147,6 +147,11 @@ final class OvertakenReadTest {
     }
 
     private final class Peers implements DigestPeers {
+        @Override
+        public int replicas() {
+            return 3;
+        }
+
         private final int self;
 
         Peers(int self) {

@@ -167,6 +167,11 @@ class ShardHostTest {
 
     private record NoPeers() implements DigestPeers {
         @Override
+        public int replicas() {
+            return 3;
+        }
+
+        @Override
         public int self() {
             return 0;
         }

@@ -78,6 +78,10 @@ public final class CrossCheck {
         return disputedTime != NEVER;
     }
 
+    int replicas() {
+        return peers.replicas();
+    }
+
     /** Takes this replica's digest between two entries. */
     public void add(long time, long digest) {
         own.add(time, digest);

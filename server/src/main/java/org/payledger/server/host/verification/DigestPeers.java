@@ -6,6 +6,9 @@ import java.util.concurrent.CompletableFuture;
 public interface DigestPeers {
     int self();
 
+    /** How many voters a shard has, except while one is replaced or after a forced quorum. */
+    int replicas();
+
     /** Gives a report to a node's {@code Hosts.exchangeDigests}, and gets its own. It completes on the caller's loop. */
     CompletableFuture<byte[]> exchange(int node, byte[] report);
 }

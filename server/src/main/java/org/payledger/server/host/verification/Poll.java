@@ -30,11 +30,14 @@ public final class Poll {
     record Vote(int origin, Opinion opinion) {}
 
     private final int voters;
+    private final int replicas;
     private final List<Integer> followers;
     private final Map<Integer, Vote> votes = new HashMap<>();
 
-    Poll(int voters, List<Integer> followers) {
+    /** @param replicas how many voters the shard is meant to have */
+    Poll(int voters, int replicas, List<Integer> followers) {
         this.voters = voters;
+        this.replicas = replicas;
         this.followers = followers;
     }
 
@@ -54,13 +57,17 @@ public final class Poll {
      * An answer needs a majority of distinct origins. Where none can be had, it is enough that a majority runs, and that
      * no replica which can be heard says otherwise. The shard then has one source of truth, as if it had one replica.
      *
+     * <p>
+     * While a voter is replaced, an answer needs as many origins as before and after. The extra voter is usually the leader's
+     * copy, so it would raise the majority without being able to help reach it.
+     *
      * @param standsAlone whether the leader already answers as the sole source. Until then it waits for every follower, however slow
      * @param awaited whether a follower that has not been heard may well be soon
      * @return null while it is open
      */
     @Nullable
     Verdict judge(Vote own, boolean standsAlone, IntPredicate awaited) {
-        Majority with = new Majority(voters);
+        Majority with = new Majority(Math.min(voters, replicas));
         if (with.add(own.origin)) return Verdict.CONFIRMED;
         List<Vote> against = new ArrayList<>();
         int running = 1;

@@ -91,8 +91,9 @@ public final class ReplyVerifier {
         this.crossCheck = crossCheck;
     }
 
+    /** Whether its answers need another replica's word. Those of a shard with one replica do not, even while it is moved. */
     public boolean hasFollowers() {
-        return replica.status().members().size() > 1;
+        return replica.status().members().size() > 1 && crossCheck.replicas() > 1;
     }
 
     /**
@@ -217,7 +218,7 @@ public final class ReplyVerifier {
             voters = replica.status().members();
             order = ranked(voters);
             prompt = question.isOfEntry() ? promptest(voters) : Set.of();
-            poll = new Poll(voters.size(), order);
+            poll = new Poll(voters.size(), crossCheck.replicas(), order);
             askedAt = new long[order.size()];
             askUpTo(voters.size() / 2);
         }
@@ -311,7 +312,7 @@ public final class ReplyVerifier {
                 disagree(verdict == Verdict.OUTVOTED);
             if (verdict == Verdict.CONTRADICTED)
                 order.stream().filter(ReplyVerifier.this::isTwin).forEach(discredited::add);
-            if (verdict == Verdict.CONFIRMED && !order.isEmpty()) proof.confirmedByAnother();
+            if (verdict == Verdict.CONFIRMED && !order.isEmpty() && hasFollowers()) proof.confirmedByAnother();
             if (verdict == Verdict.MIXED) proof.besideAnotherRelease();
             if (verdict == Verdict.ALONE)
                 proof.vouch(sound -> then.accept(sound ? Verdict.CONFIRMED : Verdict.CONTRADICTED));

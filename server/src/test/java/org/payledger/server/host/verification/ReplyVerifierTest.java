@@ -18,6 +18,11 @@ import org.payledger.simulator.Simulation;
 final class ReplyVerifierTest {
     private final class Followers implements DigestPeers {
         @Override
+        public int replicas() {
+            return 3;
+        }
+
+        @Override
         public int self() {
             return 0;
         }
