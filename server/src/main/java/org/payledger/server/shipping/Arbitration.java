@@ -22,7 +22,6 @@ import org.payledger.consensus.Examination;
 import org.payledger.consensus.ForceOrder;
 import org.payledger.consensus.LogMark;
 import org.payledger.consensus.ReplicaStatus;
-import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.runtime.Loop;
 import org.payledger.server.archive.ArchiveSettings;
@@ -99,7 +98,7 @@ final class Arbitration implements Arbiter {
 
     @Override
     public Claim claimOf(int group, long lineageId) {
-        if (maps.current().archive() == null || !areClaimsMade()) return Claim.NOT_KEPT;
+        if (maps.current().archive() == null) return Claim.NOT_KEPT;
         List<History> all = known.of(group);
         if (all.stream().noneMatch(each -> each.id() == lineageId)) return Claim.UNSEEN;
         return all.getLast().id() == lineageId ? Claim.LATEST : Claim.SUPERSEDED;
@@ -136,7 +135,7 @@ final class Arbitration implements Arbiter {
     public CompletableFuture<LogMark> endOf(int group, History history) {
         ClusterMap map = maps.current();
         ArchiveSettings settings = map.archive();
-        if (settings == null || !areClaimsMade()) return completedFuture(LogMark.START);
+        if (settings == null) return completedFuture(LogMark.START);
         return Chore.DONE.thenComposeAsync(_ -> refreshed, loop).thenComposeAsync(answers -> answers
                 ? briefly(read(group, settings, map).thenCompose(reading -> loop.offload(Loop.Workers.URGENT, () -> {
                     LastState end = reading.endOf(history);
@@ -191,12 +190,11 @@ final class Arbitration implements Arbiter {
      * confirm that it leads.
      */
     void compare(ShardHost host, History history, long index, long hash) {
-        if (areClaimsMade()) stopIf(host, history, () -> host.replica().appliedLog().lacks(history, index, hash));
+        stopIf(host, history, () -> host.replica().appliedLog().lacks(history, index, hash));
     }
 
     /** The same for a leader that is about to leave a gap, behind which nobody would look. It fails if the leader lacks that end. */
     CompletableFuture<?> compareBeforeGap(ShardHost host, History history, ShardArchive archive) {
-        if (!areClaimsMade()) return Chore.DONE;
         return loop.offload(Loop.Workers.URGENT, () -> LastState.furthestOf(history, LastState.ofEachStretch(archive)))
                 .thenCompose(end -> end.isEmpty()
                         ? completedFuture(false)
@@ -224,7 +222,7 @@ final class Arbitration implements Arbiter {
             suspend(host, history, "another history has claimed it");
         } else if (stored.of(shard).contains(history)) {
             held.add(Claims.nameOf(shard, history));
-        } else if (history.forcedQuorums() > 0 && host.leads() && areClaimsMade()) {
+        } else if (history.forcedQuorums() > 0 && host.leads()) {
             destination.write(_ -> {
                 Claims.make(destination.archive, Claims.nameOf(shard, history));
                 return true;
@@ -257,10 +255,6 @@ final class Arbitration implements Arbiter {
 
     private void learn(Claims stored) {
         known = stored.and(new Claims(held));
-    }
-
-    private boolean areClaimsMade() {
-        return maps.clusterVersion() >= Gateway.VERSION_7;
     }
 
     private Optional<String> objectionOfClaims(int shard, History history, ArchiveSettings settings) {

@@ -22,7 +22,6 @@ import org.payledger.codec.Tag;
 import org.payledger.consensus.Arbiter.History;
 import org.payledger.consensus.LogEntry;
 import org.payledger.consensus.LogMark;
-import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.calls.Futures;
 import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.net.Lane;
@@ -139,8 +138,7 @@ final class Peers {
     /** Completes with whether a shard's leader wants the log of this node's former replica, or may. */
     CompletableFuture<Boolean> offer(ShardHost former, int leader) {
         long last = former.replica().status().appliedIndex();
-        if (maps.current().archive() == null || maps.clusterVersion() < Gateway.VERSION_7 || last == 0)
-            return completedFuture(false);
+        if (maps.current().archive() == null || last == 0) return completedFuture(false);
         return ask(leader, Lane.CONTROL,
                 new Offer(former.number(), network.self(), former.replica().appliedLog().history(), last), LOOK_MILLIS)
                 .handle((reply, failure) -> failure != null || Codec.of(Wanted.class).decode(reply).isSo);
@@ -168,9 +166,7 @@ final class Peers {
     }
 
     private CompletableFuture<byte[]> ask(int node, Lane lane, Question question, long timeoutMillis) {
-        return maps.clusterVersion() < Gateway.VERSION_7
-                ? CompletableFuture.failedFuture(new Unavailable("the upgrade has not been finalized", false))
-                : network.call(node, Service.SHIPPING, lane, QUESTIONS.encode(question), timeoutMillis);
+        return network.call(node, Service.SHIPPING, lane, QUESTIONS.encode(question), timeoutMillis);
     }
 
     private CompletableFuture<byte[]> answer(Question question) {

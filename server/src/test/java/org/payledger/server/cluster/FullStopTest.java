@@ -1,10 +1,13 @@
 package org.payledger.server.cluster;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +24,7 @@ import org.payledger.net.Mesh;
 import org.payledger.net.NettyLoops;
 import org.payledger.net.NettySockets;
 import org.payledger.net.Service;
+import org.payledger.server.host.log.ClusterVersions;
 
 /** Node 0 starts with a map of cluster version 6. Tools' {@code EarlierReleasesTest} takes whole clusters on from there. */
 class FullStopTest {
@@ -75,6 +79,18 @@ class FullStopTest {
         maps.heardOf(1, 4);
         assertThat(maps.unsupported()).isNotDone();
         assertThat(maps.isFinalized()).isTrue();
+    }
+
+    /** Otherwise a finalized node would take the release before for its own, and go on hearing it. */
+    @Test
+    void theHandshakesVersionRisesWithEachClusterVersion() throws IOException {
+        startPeer(1, Maps.NO_VERSION);
+        try (var socket = new Socket(InetAddress.getLoopbackAddress(), requireNonNull(addresses.get(1)).port())) {
+            socket.getOutputStream().write(0); // The loop that is to serve the caller.
+            var greeting = new DataInputStream(socket.getInputStream());
+            greeting.skipNBytes(2 * Integer.BYTES);
+            assertThat(greeting.readInt()).isEqualTo(ClusterVersions.THIS_RELEASE.newest() - 1);
+        }
     }
 
     private void askPeers() throws IOException {

@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.codec.Codec;
+import org.payledger.server.auth.Secrets;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.ClusterStatus;
 import org.payledger.server.cluster.JoinTokens;
@@ -55,6 +58,23 @@ final class JoiningTest {
             script.cluster.setUp(admitted.map().member(3), admitted.map());
             script.awaitWell();
             assertRefused(script, "token", first, "has been used, by node 3");
+        }
+    }
+
+    /** A token's register, as release 0.6.0 wrote it. */
+    record OldTerms(String hash, long expiresMicros, long era, String seal, boolean revoked) {}
+
+    @Test
+    void aTokenWithAStoredSealIsRefusedBeforeItAddsANode() {
+        try (var script = new Script(1)) {
+            ClusterMap map = script.cluster.map();
+            String register = "join-token/" + map.cluster() + "/" + JoinTokens.idOf("old");
+            byte[] terms = Codec.of(OldTerms.class)
+                    .encode(new OldTerms(Secrets.hash("old"), Long.MAX_VALUE, 0, "seal", false));
+            script.node(0).enter(new SplittableRandom(1), gateway -> gateway.compareAndSet(register, 0, terms));
+            script.runFor(2);
+            assertRefused(script, "old", script.cluster.applicant(3, true), "make a new one");
+            assertThat(script.cluster.map().members()).hasSameSizeAs(map.members());
         }
     }
 
