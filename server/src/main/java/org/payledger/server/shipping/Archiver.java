@@ -309,7 +309,9 @@ public final class Archiver implements AutoCloseable {
         probing = true;
         current.write(_ -> {
             current.noteFormer();
-            return current.reclaim();
+            current.reclaim();
+            current.tryStore();
+            return true;
         }).whenComplete((_, failure) -> {
             if (!current.equals(destination)) return;
             probing = false;

@@ -16,7 +16,6 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Codec;
 import org.payledger.ledger.model.Digest;
@@ -163,8 +162,7 @@ public record VolumeFiles(ObjectStore store, long ledgerId, int shard, boolean i
 
     /** Each object's size, by name. */
     public Map<String, Long> sizes() throws IOException {
-        return folder().list("", "").stream()
-                .collect(Collectors.toMap(ObjectStore.Listed::name, ObjectStore.Listed::bytes));
+        return store.sizes(folder().path());
     }
 
     /** Reads only the root, the pieces that do not have their {@link #sizes}, and those whose description is suspect. */

@@ -26,7 +26,11 @@ final class BucketVault extends Vault {
     private final String own = UUID.randomUUID().toString();
 
     BucketVault(Location location) {
-        super(location);
+        this(location, location.open());
+    }
+
+    BucketVault(Location location, ObjectStore store) {
+        super(location, store);
     }
 
     /** Each writer adds its lock before it looks for others, so of two that start together at least one gives way. */

@@ -24,7 +24,7 @@ final class DirectoryVault extends Vault {
     final Path root;
 
     DirectoryVault(Path root) {
-        super(Location.of(root));
+        super(Location.of(root), Location.of(root).open());
         this.root = root;
     }
 

@@ -63,9 +63,9 @@ abstract sealed class Vault implements AutoCloseable permits DirectoryVault, Buc
     private final Map<VolumeFiles.Name, List<BadObject>> faultsByVolume = new HashMap<>();
     private @Nullable Path scratch;
 
-    Vault(Location location) {
+    Vault(Location location, ObjectStore store) {
         this.location = location;
-        store = location.open();
+        this.store = store;
         shared = SharedFiles.ofBackups(store);
         deletions = new Deletions(store);
     }
