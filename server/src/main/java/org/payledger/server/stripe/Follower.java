@@ -124,6 +124,8 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
                         .forEach(refund -> file.learn(refund.id(), Nature.RELEASE));
             }
         }
+        if (file.name == null && !file.id.isEmpty() && (adjusts || moved || file.state.failed()))
+            agrees &= naming.add(new KnownCharges(ledger).nameOf(file).orElse(null));
         file.labels = file.labels.judged(naming::allows);
         if (file.name == null || file.isUntouched()) return agrees;
         var recollection = new Recollection(ledger, naming, file);

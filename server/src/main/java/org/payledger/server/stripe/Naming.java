@@ -8,7 +8,6 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Gateway;
-import org.payledger.ledger.gateway.calls.Page;
 import org.payledger.ledger.gateway.notices.Delivery;
 import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Cause;
@@ -30,8 +29,6 @@ import tools.jackson.databind.JsonNode;
  * that name means no payment. A card's hold counts as its capture, unless it has ended with none. Its calls block.
  */
 final class Naming {
-    private static final int PAGE_ROWS = 100;
-
     private final BackgroundGateway ledger;
     private final Ids ids;
     private final ChargeFile file;
@@ -375,22 +372,12 @@ final class Naming {
 
     /** The id of the payment that has taken this charge's notices, or else empty. */
     private String paymentThatHeard(PaymentName key) {
-        String cursor = null;
-        do {
-            String from = cursor;
-            Page<Tracked> page = ledger
-                    .call(gateway -> gateway.searches().paymentsToldOf(file.id, from, PAGE_ROWS)).join()
-                    .page();
-            for (Tracked payment : page.data()) {
-                Charge bound = payment.view().charge();
-                boolean isIts = (bound != null && hasThisCharge(payment))
-                        ? !bound.hasOwnFormat()
-                        : SaleIds.of(ids, payment.recorded()).hasKey(key.text());
-                if (isIts) return ids.format(payment.recorded());
-            }
-            cursor = page.nextCursor();
-        } while (cursor != null);
-        return "";
+        return new KnownCharges(ledger).paymentsToldOf(file.id).filter(payment -> {
+            Charge bound = payment.view().charge();
+            return bound != null && hasThisCharge(payment)
+                    ? !bound.hasOwnFormat()
+                    : SaleIds.of(ids, payment.recorded()).hasKey(key.text());
+        }).findFirst().map(payment -> ids.format(payment.recorded())).orElse("");
     }
 
     boolean hasThisCharge(Tracked payment) {

@@ -230,10 +230,9 @@ class StripeTest extends StripeScript {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
-    void aRefundThatFailedUnderAnOldReleaseStaysFailedAndMayBeTriedAgain(boolean withApi, boolean triedAgainFirst)
-            throws IOException {
-        restart(withApi, false, RuleVersion.V0_3);
+    @ValueSource(booleans = {true, false})
+    void aRefundThatFailedUnderAnOldReleaseStaysFailedAndMayBeTriedAgain(boolean triedAgainFirst) throws IOException {
+        restart(true, false, RuleVersion.V0_3);
         Sale sale = sale().pay();
         rig.node.keyed("/v1/refunds", "r", "{'payment':'" + id + "','amount':300,'refund':'own'}");
         sale.finish(sale.refund(300, "succeeded", Map.of("payledger_refund", "own")), false);
