@@ -29,3 +29,17 @@ A capture has [the same pair](indistinguishable-histories.md#a-stop-during-which
 
 If the daemon's servers stay out of reach, an outage of over an hour lasts ten minutes longer. If the daemon steps the clocks ahead after the nodes have started, captures wait for the ten minutes for which that jump is doubted.
 The test machine has no daemon, so none has been met. The tests give the kernel's answers.
+
+## No unconfirmed leap
+
+Version 0.8.0 takes the refusal above for every write, and deletes the wait at a start, which gave up after ten minutes and needed a daemon.
+Across a stop, a shard follows at most ten minutes beyond what a monotonic clock saw. Beyond that it keeps its own time, and refuses orders, new accounts and notices. The one-day limit failed because it went on paying with old dates.
+
+| Question | Choice |
+|---|---|
+| What remembers the wait? | The register of the unchecked stop, so a second restart or a new leader lets no leap through. Limiting every entry instead would also have stopped writes after a jump that running nodes have seen last |
+| A monotonic clock saw the stop, and the dates say far more | The same refusal. The machines may have been suspended, so neither date is sure |
+| What ends it? | Clocks that are put right, another shard's confirmed time, `advance-time`, or a daemon that agrees with most clocks to a minute. Time moves before the register is emptied, so no write falls between |
+| `payledger up` | It moves ledger time when it reopens a cluster. It leaves the stricter check of earlier holds to a person, since comparing a clock with itself proves nothing |
+
+Replays of paid keys wait too, which keeps the rule to one check before any key is claimed. The daemon's part was tested only with given answers.

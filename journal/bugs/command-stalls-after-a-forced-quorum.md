@@ -1,9 +1,13 @@
-# An operator's command never ends after a forced quorum
+# A simulated operator's command seemed to stall after a forced quorum
 
-**Open. Found by** seed 92003002951 of the simulation of losses, among the release's last seeds.
+**Found by** seed 92003002951 of the simulation of losses.
 
-**How it showed.** Every shard had a leader and no move was under way, but one of the simulated operator's commands never ended. The seed stopped there, so its last checks of money did not run.
+**How it showed.** Every shard served, but a command had not ended two minutes after the last fault.
 
-**Cause.** It is unknown, and may lie in the simulated operator. No fix was tried.
+**Cause.** The clocks had jumped by two days. No join token of one day is judged while that jump is in doubt, which lasts ten minutes. The forced quorum had no part in it.
 
-**Test.** `StalledCommandTest` replays the seed and is expected to fail. A change of timing can make the seed play differently.
+**Fix.** The simulated operator's two minutes start once no running node doubts a jump ahead, or after ten minutes at the latest. The seed's checks of money now run.
+
+**Test.** `StalledCommandTest.everyCommandEndsAfterAForcedQuorum`.
+
+**Cost.** None in the product.

@@ -1,7 +1,5 @@
 # Ledger time follows a majority of wrong clocks at a start
 
-**Fixed where [a time daemon](../time-daemon.md) runs, and open elsewhere.**
-
 **Found by** a developer, a model, who had stated it as a limit.
 
 **How it shows.** Most of a shard's clocks are up to seven days ahead when its nodes start. Ledger time follows them for good.
@@ -18,6 +16,8 @@
 
 So the two histories need different dates for the first payment, and any rule misdates one of them unless it stops all payments after every long power cut.
 
-**What was done.** A leap of over ten minutes that no monotonic clock explains is [noted by the shard](clocks-set-back-hide-a-full-stop.md). `status` gives its size, and an alert fires until an operator has checked the clocks.
+**Fix.** Cluster version 8 makes that stop, and [a time daemon](../time-daemon.md#no-unconfirmed-leap) or an operator ends it.
 
-**Test.** `HiddenStopsTest.withNoOpenHoldOnlyALongLeapAsksForACheck`. `LedgerTimeTest.clocksThatAreDaysAheadAtAStartDoNotMoveLedgerTime` is expected to fail.
+**Test.** `LedgerTimeTest.clocksThatAreDaysAheadAtAStartDoNotMoveLedgerTime`, the tests after it, and `HiddenStopsTest.nothingIsRecordedUnderAnUnconfirmedDate`.
+
+**Cost.** With no daemon, a power cut of over ten minutes needs an operator. A leap of under ten minutes is still followed.

@@ -8,6 +8,6 @@
 
 **Fix.** The daemon must also have cleared the kernel's mark `STA_UNSYNC`, and replaced that first estimate.
 
-**Test.** `SynchronisedStartTest.theKernelsAnswerCountsOnlyOnceADaemonHasBoundedItsError`.
+**Test.** `TimeDaemonTest.theKernelsAnswerCountsOnlyOnceADaemonHasBoundedItsError`.
 
 **Cost.** Without `rtcsync`, chrony leaves that mark, and so counts as no daemon.

@@ -1125,7 +1125,7 @@ paths:
   /v1/cluster/time:
     post:
       operationId: advanceTime
-      summary: Move ledger time forward, as it does not by itself follow clocks that are over seven days ahead (admin)
+      summary: Move ledger time forward, as it does not by itself follow clocks that leap over ten minutes across a stop (admin)
       description: >-
         It cannot be undone, and ages no key and no hold. A time that has passed changes nothing. One that is over a
         minute ahead of the answering node's clock is 400. To end a shard's wait for a check of the clocks, send a past

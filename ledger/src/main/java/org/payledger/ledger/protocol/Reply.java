@@ -391,6 +391,11 @@ public sealed interface Reply {
     @Since(7)
     record ClocksUnchecked() implements Reply {}
 
+    /** Nothing was recorded, since ledger time has not followed the clocks across an {@link UncheckedStop}. */
+    @Tag(213)
+    @Since(8)
+    record DateUnconfirmed() implements Reply {}
+
     /** Nothing was recorded, since the refund may be only the release of what its charge did not capture. */
     @Tag(244)
     @Since(7)

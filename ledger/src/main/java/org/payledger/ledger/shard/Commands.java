@@ -29,6 +29,8 @@ import org.payledger.ledger.shard.state.RuleVersion;
 
 /** Hands each command to the component that applies it. */
 final class Commands {
+    private static final Reply DATE_UNCONFIRMED = new Reply.DateUnconfirmed();
+
     private final Components state;
     private final KeyedCommand keyedCommand = new KeyedCommand();
     private final SuccessNotice success = new SuccessNotice();
@@ -55,10 +57,24 @@ final class Commands {
 
     private Reply applyInPlace(Decoder in) {
         if (keyedCommand.read(in)) return apply(keyedCommand);
-        return success.read(in) ? state.payments.notify(success) : apply(Frames.COMMANDS.read(in));
+        if (success.read(in)) return awaitsDate() ? DATE_UNCONFIRMED : state.payments.notify(success);
+        return apply(Frames.COMMANDS.read(in));
+    }
+
+    private boolean awaitsDate() {
+        return state.holds.stops.barsWrites(state.jumps.lagMicros());
+    }
+
+    /** Whether it may record a caller's request or a processor's notice. Keyed orders are asked about where they are applied. */
+    private static boolean isDated(Command command) {
+        return command instanceof Command.Create || command instanceof Command.Deliver
+                || command instanceof Command.DeliverByKey || command instanceof Command.CheckKey
+                || command instanceof Command.SettleKey || command instanceof Command.ReviewParked
+                || command instanceof Command.Renew || command instanceof Command.Redirect;
     }
 
     private Reply apply(KeyedCommand command) {
+        if (awaitsDate()) return DATE_UNCONFIRMED;
         return command.aided && !admit(command.evidence) ? state.fences.refusal() : state.keyed.apply(command);
     }
 
@@ -76,6 +92,7 @@ final class Commands {
 
     private Reply apply(Command command) {
         if (state.backfillWait.holdsBack(command)) return state.backfillWait.refusal();
+        if (awaitsDate() && isDated(command)) return DATE_UNCONFIRMED;
         return switch (command) {
             case Command.ClaimKey _,Command.Execute _ -> apply(KeyedCommand.of(command));
             case Command.Renew renew -> state.keyed.renew(renew);

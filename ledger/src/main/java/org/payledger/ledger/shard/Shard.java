@@ -111,10 +111,10 @@ public final class Shard {
         if (state.header.follows(RuleVersion.V0_3))
             state.lost.noteForcedQuorums(forcedQuorums, leaderClockMicros, reachesVersion6);
         state.fences.beginEntry();
-        long time = state.jumps.timeOfEntry(leaderClockMicros, stopwatch);
+        boolean followsStop = !state.header.ageing.watchedUntil(stopwatch);
+        long time = state.jumps.timeOfEntry(leaderClockMicros, stopwatch, state.holds.longestLeapMicros(followsStop));
         leaveFor(time);
-        boolean notesStops = hadVersion7 || state.header.follows(RuleVersion.V0_8);
-        if (notesStops && !state.header.ageing.watchedUntil(stopwatch)) state.holds.noteStop(time);
+        if (followsStop && (hadVersion7 || state.header.follows(RuleVersion.V0_8))) state.holds.noteStop(time);
         state.holds.enter(stopwatch, time);
         state.header.ageing.enter(stopwatch, state.header.clock, time);
         arriveAt(time);

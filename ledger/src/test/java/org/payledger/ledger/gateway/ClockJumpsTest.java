@@ -450,6 +450,9 @@ final class ClockJumpsTest extends LedgerScript {
     private void restartWithDates(long offset) {
         IntStream.range(0, 4).forEach(shard -> world.setDate(shard, offset));
         IntStream.range(0, 4).forEach(world::restart);
+        IntStream.range(0, 4).forEach(shard -> world.await(gateway.tick(shard)));
+        // This ends the wait for a check of the clocks. Ledger time still follows no date that is over a week ahead.
+        if (world.lagMicros(0) > 0) world.await(gateway.confirmClocks());
         sweepAfter(0);
     }
 

@@ -3,6 +3,9 @@ package org.payledger.ledger.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -12,10 +15,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Metadata;
+import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Outcome;
+import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.TransactionId;
@@ -176,6 +182,30 @@ final class HiddenStopsTest extends LedgerScript {
         assertThat(world.await(gateway.status(0)).uncheckedLeapMicros()).isNull();
         reboot(0, 6 * DAY);
         assertThat(world.await(gateway.status(0)).uncheckedLeapMicros()).isBetween(6 * DAY, 6 * DAY + SECOND);
+    }
+
+    @Test
+    void nothingIsRecordedUnderAnUnconfirmedDate() {
+        Recorded paid = applied(payment(ann, shop, 10, 0));
+        long records = world.await(gateway.status(0)).lastPosition();
+        reboot(HOUR, 0);
+        var refund = Notice.of(new Fact(Fact.Type.REFUND_SUCCEEDED, "re", 1));
+        List<Supplier<CompletableFuture<?>>> writes = List.of(() -> gateway.submit("later", payment(ann, shop, 1, 0)),
+                () -> gateway.submit("transfer", transfer(ann, shop, 1)),
+                () -> gateway.createAccount(new AccountDefinition("new", AccountKind.CUSTOMER, USD, 1, 0)),
+                () -> gateway.notify(paid.id(), Notice.of(Fact.SUCCEEDED), () -> true),
+                () -> gateway.notify(paid.id(), refund, () -> true),
+                () -> gateway.notifyByKey("unknown", refund, () -> true));
+        for (Supplier<CompletableFuture<?>> write : writes) {
+            assertThatThrownBy(() -> world.await(write.get())).isInstanceOf(Unavailable.class)
+                    .hasMessageContaining("the date is unconfirmed");
+        }
+        assertThat(balance(shop)).isEqualTo(10);
+        assertThat(world.await(gateway.status(0)).lastPosition()).isEqualTo(records);
+
+        world.await(gateway.advanceTime(world.date(0)));
+        writes.forEach(write -> world.await(write.get()));
+        assertThat(balance(shop)).isEqualTo(11);
     }
 
     /** Ledger time had not followed the wrong date, so the stop is no catching up with it. */
@@ -440,8 +470,15 @@ final class HiddenStopsTest extends LedgerScript {
         world.restart(0);
     }
 
-    /** All shards stop, and start again with their clocks off by so much. */
+    /** All shards stop, and start again with their clocks off by so much. An operator confirms a long leap. */
     private void stop(long micros, long offset) {
+        restart(micros, offset);
+        if (world.lagMicros(0) == 0) return;
+        world.await(gateway.confirmClocks());
+        setDates(offset);
+    }
+
+    private void restart(long micros, long offset) {
         world.pass(micros);
         IntStream.range(0, 4).forEach(world::restart);
         setDates(offset);
@@ -449,7 +486,7 @@ final class HiddenStopsTest extends LedgerScript {
 
     private void reboot(long micros, long offset) {
         IntStream.range(0, 4).forEach(world::reboot);
-        stop(micros, offset);
+        restart(micros, offset);
     }
 
     private void setDates(long offset) {

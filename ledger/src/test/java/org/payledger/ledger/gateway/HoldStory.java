@@ -29,6 +29,7 @@ final class HoldStory extends LonePort {
     /** They lie further apart than all of a story's stops last, so no step between them hides one. */
     private static final long[] ERRORS = {0, 0, 5 * HOUR, -5 * HOUR, 2 * DAY, -2 * DAY, 365 * DAY};
     private static final LedgerRules RULES = LedgerRules.defaults(1);
+    private static final AccountDefinition SHOP = new AccountDefinition("shop", AccountKind.MERCHANT, "USD", 0, 0);
 
     /** @param slack version 5 knows an age only to within a second */
     private record Open(String customer, Recorded hold, long endsAt, long slack) {}
@@ -57,7 +58,7 @@ final class HoldStory extends LonePort {
         random = new SplittableRandom(seed);
         version = first;
         gateway = new Gateway(this, RULES, () -> SlotMap.even(1), () -> this.version.number());
-        await(gateway.createAccount(new AccountDefinition("shop", AccountKind.MERCHANT, "USD", 0, 0)));
+        await(gateway.createAccount(SHOP));
     }
 
     void follow(RuleVersion next) {
@@ -73,7 +74,8 @@ final class HoldStory extends LonePort {
                 await(gateway.tick(0));
             }
             now += random.nextLong(5 * SECOND);
-            if (open.isEmpty() || random.nextInt(3) == 0) place();
+            if (awaitsDate()) waitForTheDate();
+            else if (open.isEmpty() || random.nextInt(3) == 0) place();
             else
                 probe(open.get(random.nextInt(open.size())));
         }
@@ -115,6 +117,26 @@ final class HoldStory extends LonePort {
         return shard.digest();
     }
 
+    private boolean awaitsDate() {
+        if (!version.atLeast(RuleVersion.V0_8)) return false;
+        var repeated = await(gateway.createAccount(SHOP));
+        if (repeated.isCompletedExceptionally())
+            assertThat(repeated.exceptionNow()).hasMessageContaining("the date is unconfirmed");
+        return repeated.isCompletedExceptionally();
+    }
+
+    /** Reads go on, and an operator may confirm the clocks, even wrong ones. */
+    private void waitForTheDate() {
+        assertThat(shard.lagMicros()).isGreaterThan(600 * SECOND);
+        open.forEach(this::read);
+        if (random.nextInt(4) == 0) await(gateway.confirmClocks());
+    }
+
+    private void read(Open each) {
+        boolean holds = await(gateway.account(each.customer)).resultNow().orElseThrow().held().signum() > 0;
+        judge(holds || now >= each.endsAt - each.slack, "it held nothing within its life");
+    }
+
     private void place() {
         String customer = "customer" + names++;
         long seconds = random.nextLong(1, 200);
@@ -147,10 +169,7 @@ final class HoldStory extends LonePort {
                         judge(now < each.endsAt + each.slack, "it refused a debit after its life");
                 }
             }
-            default -> {
-                boolean holds = await(gateway.account(each.customer)).resultNow().orElseThrow().held().signum() > 0;
-                judge(holds || now >= each.endsAt - each.slack, "it held nothing within its life");
-            }
+            default -> read(each);
         }
     }
 

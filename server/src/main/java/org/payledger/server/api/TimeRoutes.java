@@ -26,8 +26,11 @@ public final class TimeRoutes {
             long date = dateMicros.getAsLong();
             if (to > date + TOLERANCE_MICROS) throw body.invalid("to", "is ahead of the nodes' clocks");
             Gateway gateway = request.gateway();
-            return (body.has("clock") ? confirm(gateway, to, date, body) : completedFuture(false))
-                    .thenCompose(_ -> gateway.advanceTime(Math.min(to, date))).thenApply(time -> {
+            // Time moves first, so that no write gets an old date once its shard has stopped waiting.
+            return (body.has("clock") ? check(gateway, to, date, body) : completedFuture(false))
+                    .thenCompose(areRight -> gateway.advanceTime(Math.min(to, date)).thenCompose(
+                            time -> areRight ? gateway.confirmClocks().thenApply(_ -> time) : completedFuture(time)))
+                    .thenApply(time -> {
                         String clock = Times.format(dateMicros.getAsLong());
                         return Response.json(200, json -> json.startObject().field("time", Times.format(time))
                                 .field("clock", clock).endObject());
@@ -35,10 +38,10 @@ public final class TimeRoutes {
         });
     }
 
-    /** The caller read its own clock after it was told the nodes', so no delay can hide that those are behind. */
-    private static CompletableFuture<Boolean> confirm(Gateway gateway, long to, long date, Fields body) {
+    /** Whether the clocks are right. The caller read its own clock after it was told the nodes', so no delay can hide that those are behind. */
+    private static CompletableFuture<Boolean> check(Gateway gateway, long to, long date, Fields body) {
         long ahead = to - Math.min(date, Times.parse(body.string("clock"), "clock"));
-        if (ClockTolerance.allows(ahead)) return gateway.confirmClocks();
+        if (ClockTolerance.allows(ahead)) return completedFuture(true);
         return gateway.statuses().thenApply(shards -> {
             if (shards.stream().allMatch(shard -> shard.uncheckedLeapMicros() == null)) return false;
             throw body.invalid("to", "is " + TimeUnit.MICROSECONDS.toSeconds(Math.abs(ahead)) + " s "

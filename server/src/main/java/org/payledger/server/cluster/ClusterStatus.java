@@ -106,9 +106,9 @@ public record ClusterStatus(String version, int clusterVersion, int node, long m
         return shards.stream().map(ShardStatus::uncheckedLeapMicros).filter(Objects::nonNull).max(Long::compare)
                 .stream()
                 .map(micros -> "Check the nodes' clocks, and then run " + UncheckedStop.CHECK
-                        + ". Ledger time has leapt "
-                        + micros / 1_000_000 + " s across a stop that only they have measured, and the captures of"
-                        + " holds from before it may get 503 until then.");
+                        + ". They have leapt "
+                        + micros / 1_000_000 + " s across a stop that only they have measured. Until then, the captures"
+                        + " of holds from before it may get 503, and so may all writes if that is over ten minutes.");
     }
 
     /** It is no problem, since a machine may stay slow for good, and nothing that waits for a clean status should wait for that. */

@@ -91,11 +91,6 @@ public record NodeDirectory(Path root) {
         return data().resolve("stopwatches");
     }
 
-    /** It exists while a daemon keeps this machine's clock right. */
-    public Path synchronised() {
-        return data().resolve("clock-synchronised");
-    }
-
     public Path apiKeys() {
         return data().resolve("api-keys");
     }

@@ -112,8 +112,6 @@ public final class Server implements AutoCloseable {
         Disk.createDirectories(directory.data());
         directory.requireOneFileSystem();
         NativeLibraries.load(directory.data());
-        var start = new SynchronisedStart(directory.synchronised(), TimeDaemon::read, InstantSource.system());
-        start.await(pause -> LockSupport.parkNanos(pause.toNanos()));
         FirstStates.fetch(directory, config.node(), maps.current());
         var certificates = Certificates.load(directory, config);
         expiry = certificates.expiry();
@@ -138,9 +136,8 @@ public final class Server implements AutoCloseable {
         auditor = keep(new Auditor(new AuditSite(maps, hosts, node.background(), node.volumes()), environment.network(),
                 registry));
         keep(new ExceptionCounts(first, hosts, node.background().gateway(), registry));
-        keep(new Chore(first, "note whether the clock is synchronised", SynchronisedStart.NOTE_EVERY,
-                () -> first.offload(Loop.Workers.BACKGROUND, start::renewNote)));
-        var clockCheck = new ClockCheck(node.background().gateway(), TimeDaemon::read);
+        var clockCheck = new ClockCheck(node.background().gateway(), TimeDaemon::read,
+                shard -> hosts.all().stream().filter(host -> host.number() == shard).mapToLong(ShardHost::lagMicros).sum());
         keep(new Chore(first, "check the clocks", Duration.ofSeconds(1),
                 () -> clockCheck.round(hosts.all().stream().filter(ShardHost::leads).map(ShardHost::number).toList())));
         keep(new Chore(first, "give way if the certificate has expired", Duration.ofSeconds(1), () -> {

@@ -192,8 +192,8 @@ public final class ClusterCommand {
     }
 
     @Command(name = "advance-time", description = {
-            "Say that this machine's clock is right, after a stop of over seven days or a reboot of every node.",
-            "If the nodes agree, ledger time moves forward to it, and holds from before the stop can be captured.",
+            "Say that this machine's clock is right, after a restore or a reboot of every node.",
+            "If the nodes agree, ledger time moves forward to it, writes go on, and earlier holds can be captured.",
             "Check the clocks first, since ledger time can never be moved back."})
     void advanceTime(@Mixin ClusterOptions cluster) {
         LedgerClient client = cluster.client();

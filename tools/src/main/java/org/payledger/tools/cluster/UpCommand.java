@@ -5,14 +5,21 @@ import java.io.PrintWriter;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.payledger.client.ClientBuilder;
+import org.payledger.client.LedgerClient;
+import org.payledger.client.LedgerException;
+import org.payledger.ledger.protocol.UncheckedStop;
 import org.payledger.server.auth.Secrets;
 import org.payledger.server.auth.WebhookVerifier;
 import org.payledger.server.cluster.ClusterMap;
@@ -33,6 +40,8 @@ import picocli.CommandLine.Spec;
 /** {@code payledger up}. */
 @Command(name = "up", description = "Start or reopen a cluster on this machine, and run it until Ctrl-C.")
 public final class UpCommand implements Callable<Integer> {
+    private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(10);
+
     @Spec
     private CommandSpec spec;
 
@@ -75,7 +84,8 @@ public final class UpCommand implements Callable<Integer> {
         } else {
             new TemporaryCluster(root).refuseIfLeftOver();
         }
-        if (!directory.holdsCluster()) {
+        boolean reopens = directory.holdsCluster();
+        if (!reopens) {
             LocalCluster.found(root, Objects.requireNonNullElse(nodes, 3), ledger,
                     Objects.requireNonNullElse(port, temporary ? 0 : 7400), tls);
             directory.setCredentials(apiKey, webhookSecret);
@@ -92,6 +102,7 @@ public final class UpCommand implements Callable<Integer> {
             cluster.startAll();
             // Until now, a running node might have been that of another `up` in the same directory.
             if (!temporary) Runtime.getRuntime().addShutdownHook(cleanUp);
+            if (reopens) confirmDate(cluster);
             PrintWriter out = spec.commandLine().getOut();
             out.printf("ready: %s%n", cluster.urls().stream().map(URI::toString).collect(Collectors.joining(" ")));
             out.printf("%s, with %s. The API key is in %s. Ctrl-C stops the cluster.%n",
@@ -106,6 +117,18 @@ public final class UpCommand implements Callable<Integer> {
             Thread.currentThread().join();
         }
         return 0;
+    }
+
+    /** Every node has this machine's clock, so no operator knows better. Earlier holds still wait for their stricter check. */
+    private void confirmDate(LocalCluster cluster) {
+        ClientBuilder builder = LedgerClient.builder(cluster.urls(), cluster.apiKey()).timeout(CONFIRMATION_TIMEOUT);
+        Optional.ofNullable(cluster.ca()).ifPresent(builder::trust);
+        try {
+            builder.build().post("/v1/cluster/time", Map.of("to", Instant.now().toString()), "time");
+        } catch (LedgerException e) {
+            spec.commandLine().getErr().println("Could not confirm the date: " + e.getMessage()
+                    + ". If writes wait for that, run " + UncheckedStop.CHECK + ".");
+        }
     }
 
     private void requireValidCredentials() {

@@ -194,7 +194,10 @@ final class Callers implements Caller {
             ledger.diary().require(ledger.wasRecovered(), "Only a recovery waits for resent requests", () -> why);
             asOperator(Gateway::endResending);
         }
-        if (why.contains("cluster advance-time")) {
+        if (why.contains("the date is unconfirmed")) {
+            ledger.diary().require(ledger.mayLackMonotonicClocks() || ledger.haveClocksBeenSet(),
+                    "Only reboots and wrong clocks leave the date unconfirmed", () -> why);
+        } else if (why.contains("cluster advance-time")) {
             ledger.diary().require(ledger.mayLackMonotonicClocks(), "Only reboots need a check of the clocks",
                     () -> why);
         }

@@ -19,6 +19,7 @@ import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
+import org.payledger.server.host.ShardHost;
 import org.payledger.server.process.ClockCheck;
 import org.payledger.server.process.TimeDaemon;
 import org.payledger.simulator.Machine;
@@ -26,6 +27,9 @@ import org.payledger.testkit.KnownIssue;
 
 /** What outages and wrong clocks do to the time of whole nodes' shards, and so to their holds. */
 final class LedgerTimeTest extends LedgerTimeScript {
+    private static final String UNCONFIRMED = "the date is unconfirmed";
+    private static final Order TOP_UP = new Order.Transfer("funding:USD", "ann", 1, "USD", Metadata.NONE);
+
     @Test
     void aShortPartitionDoesNotLengthenAHold() {
         Cluster cluster = started(Plan.calm());
@@ -316,7 +320,7 @@ final class LedgerTimeTest extends LedgerTimeScript {
 
     /** The clocks come back right, or so far behind that the late hold looks young. The daemon knows the true time. */
     @ParameterizedTest
-    @CsvSource({"0, 10, true", "-40, 10, false", "0, 2000, false", "700, 10, false"})
+    @CsvSource({"0, 10, true", "-40, 10, false", "0, 2000, false", "500, 10, false", "700, 10, false"})
     void aTimeDaemonEndsThatWaitOnlyIfItBearsOutLedgerTime(int stepSeconds, long errorMillis, boolean ends) {
         Cluster cluster = started(Plan.calm());
         openAccounts(cluster);
@@ -327,10 +331,9 @@ final class LedgerTimeTest extends LedgerTimeScript {
         cluster.scheduler.runFor(Duration.ofSeconds(40));
         shiftClocks(cluster, Duration.ofSeconds(stepSeconds));
         call(started(cluster), gateway -> gateway.tick(0));
-        call(cluster, gateway -> new ClockCheck(gateway, () -> Optional.of(new TimeDaemon.Reading(
-                cluster.machine(0).wallMicros() - stepSeconds * 1_000_000L, errorMillis * 1000))).round(List.of(0)));
+        checkClocks(cluster, Duration.ofSeconds(-stepSeconds), errorMillis);
         assertThatThrownBy(() -> call(cluster, gateway -> gateway.submit("late capture", late)))
-                .hasMessageContaining(stepSeconds < 0 ? "cluster advance-time" : "hold");
+                .hasMessageContaining(stepSeconds < 0 || stepSeconds > 600 ? "cluster advance-time" : "hold");
         if (ends) {
             assertApplied(cluster, "capture", timely);
         } else {
@@ -346,9 +349,10 @@ final class LedgerTimeTest extends LedgerTimeScript {
         openAccounts(cluster);
         cluster.ids().forEach(id -> cluster.machine(id).losePower());
         cluster.scheduler.runFor(Duration.ofDays(6));
-        Recorded paid = assertApplied(started(cluster), "pay",
-                new Order.Transfer("ann", "shop", 10, "USD", Metadata.NONE));
-        assertThat(cluster.machine(0).wallMicros() - paid.time()).isLessThan(1_000_000);
+        assertThatThrownBy(() -> call(started(cluster), gateway -> gateway.submit("pay", TOP_UP)))
+                .hasMessageContaining(UNCONFIRMED).hasMessageContaining("cluster advance-time");
+        call(cluster, gateway -> gateway.advanceTime(cluster.machine(0).wallMicros()));
+        assertPaysWithTheRightDate(cluster);
     }
 
     @Test
@@ -373,7 +377,6 @@ final class LedgerTimeTest extends LedgerTimeScript {
 
     /** The nodes read just what they would after a stop of six days. */
     @Test
-    @KnownIssue(symptom = "days that ledger time has leapt")
     void clocksThatAreDaysAheadAtAStartDoNotMoveLedgerTime() {
         Cluster cluster = started(Plan.calm());
         long before = call(cluster, gateway -> gateway.tick(0));
@@ -382,5 +385,67 @@ final class LedgerTimeTest extends LedgerTimeScript {
         started(cluster);
         long leapt = call(cluster, gateway -> gateway.tick(0)) - before;
         assertThat(Duration.ofMillis(leapt / 1000).toDays()).as("days that ledger time has leapt").isZero();
+        assertThatThrownBy(() -> call(cluster, gateway -> gateway.submit("pay", TOP_UP))).hasMessageContaining(UNCONFIRMED);
+    }
+
+    /** Neither a second stop nor a monotonic clock that has measured the first lets the leap through. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void writesGoOnWithTheRightDateOnceSuchClocksAreCorrected(boolean reboots) {
+        Cluster cluster = started(Plan.calm());
+        openAccounts(cluster);
+        cluster.scheduler.runFor(Duration.ofSeconds(3));
+        for (int stop = 0; stop < 2; stop++) {
+            cluster.ids().stream().map(cluster::machine).forEach(reboots ? Machine::losePower : Machine::kill);
+            if (stop == 0) shiftClocks(cluster, Duration.ofMinutes(11));
+            started(cluster).scheduler.runFor(Duration.ofMinutes(11));
+            assertThatThrownBy(() -> call(cluster, gateway -> gateway.submit("pay", TOP_UP)))
+                    .hasMessageContaining(UNCONFIRMED);
+        }
+        shiftClocks(cluster, Duration.ofMinutes(-11));
+        cluster.scheduler.runFor(Duration.ofSeconds(5));
+        assertPaysWithTheRightDate(cluster);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 9", "false, 600"})
+    void aStopThatIsShortOrMeasuredNeedsNoConfirmation(boolean reboots, int minutes) {
+        Cluster cluster = started(Plan.calm());
+        openAccounts(cluster);
+        cluster.scheduler.runFor(Duration.ofSeconds(3));
+        cluster.ids().stream().map(cluster::machine).forEach(reboots ? Machine::losePower : Machine::kill);
+        cluster.scheduler.runFor(Duration.ofMinutes(minutes));
+        assertPaysWithTheRightDate(started(cluster));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {6, 60})
+    void aTimeDaemonConfirmsALeapOnlyIfItAgreesWithTheClocks(int days) {
+        Cluster cluster = started(Plan.calm());
+        openAccounts(cluster);
+        cluster.ids().forEach(id -> cluster.machine(id).losePower());
+        cluster.scheduler.runFor(Duration.ofDays(days));
+        started(cluster);
+        for (int errorHours : List.of(-1, 1)) {
+            checkClocks(cluster, Duration.ofHours(errorHours), 10);
+            assertThatThrownBy(() -> call(cluster, gateway -> gateway.submit("pay", TOP_UP)))
+                    .hasMessageContaining(UNCONFIRMED);
+        }
+        checkClocks(cluster, Duration.ZERO, 10);
+        assertPaysWithTheRightDate(cluster);
+    }
+
+    private static void assertPaysWithTheRightDate(Cluster cluster) {
+        long time = assertApplied(cluster, "pay", TOP_UP).time();
+        assertThat(cluster.machine(0).wallMicros() - time).isBetween(-1_000_000L, 1_000_000L);
+    }
+
+    private static void checkClocks(Cluster cluster, Duration daemonsLead, long errorMillis) {
+        call(cluster, gateway -> new ClockCheck(gateway,
+                () -> Optional.of(new TimeDaemon.Reading(cluster.machine(0).wallMicros() + daemonsLead.toNanos() / 1000,
+                        errorMillis * 1000)),
+                shard -> Objects.requireNonNull(cluster.up(cluster.leadersOf(shard).getFirst())).node().hosts().all()
+                        .stream().filter(host -> host.number() == shard).mapToLong(ShardHost::lagMicros).sum())
+                .round(List.of(0)));
     }
 }

@@ -19,6 +19,7 @@ import org.payledger.simulator.Scheduler;
 
 /** Changes the cluster as an operator would: through any node, again if no answer comes, and at times twice, late or cut off. */
 final class Operator {
+    private static final Duration LONGEST_DOUBT = Duration.ofMinutes(10);
     private static final int MOST_ADDED = 3;
     private static final int MOST_CUT_OFFS = 3;
     private static final int NEWEST = ClusterVersions.THIS_RELEASE.newest();
@@ -98,6 +99,9 @@ final class Operator {
     }
 
     void finish() {
+        // No join token is judged while a jump of the clocks is in doubt, so the time for progress starts after that.
+        cluster.await(() -> unfinished == 0 || cluster.running().stream()
+                .noneMatch(process -> process.node().clock().jumpMicros() > 0), LONGEST_DOUBT);
         cluster.demand("the operator's commands", () -> unfinished == 0);
     }
 

@@ -59,4 +59,9 @@ interface SimulatedLedger {
     default boolean mayLackMonotonicClocks() {
         return true;
     }
+
+    /** Whether most of a shard's clocks may have been set to another date. */
+    default boolean haveClocksBeenSet() {
+        return true;
+    }
 }

@@ -3,11 +3,9 @@ package org.payledger.tools.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.payledger.testkit.KnownIssue;
 
 final class StalledCommandTest {
     @Test
-    @KnownIssue(symptom = "waited for the operator's commands")
     void everyCommandEndsAfterAForcedQuorum() {
         assertThat(Run.ofLosses(92_003_002_951L, _ -> {}, _ -> {}).reached()).contains(Rare.QUORUM_FORCED);
     }

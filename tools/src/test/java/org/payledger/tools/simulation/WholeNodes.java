@@ -121,4 +121,10 @@ record WholeNodes(Cluster cluster) implements SimulatedLedger {
         return cluster.wasRecovered || cluster.ids().stream().filter(id -> cluster.machine(id).hasRebooted())
                 .count() > cluster.plan.replicas() / 2;
     }
+
+    @Override
+    public boolean haveClocksBeenSet() {
+        return cluster.ids().stream().filter(id -> !cluster.machine(id).shifts().isEmpty())
+                .count() > cluster.plan.replicas() / 2;
+    }
 }

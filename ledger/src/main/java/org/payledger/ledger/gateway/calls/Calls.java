@@ -389,6 +389,8 @@ public final class Calls {
                 if (password != null) learn(shard, password);
                 RuntimeException failure = replies.failure();
                 if (failure != null) waiting[next].fail(failure);
+                else if (kind == ReplyReader.Kind.OTHER && replies.reply() instanceof Reply.DateUnconfirmed)
+                    waiting[next].fail(Unavailable.ofUnconfirmedDate());
                 else if (sent != null && kind == ReplyReader.Kind.OTHER
                         && replies.reply() instanceof Reply.Archived lack)
                     sent.recall(next, lack, archive, waiting[next]);

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.protocol.Resending;
+import org.payledger.ledger.protocol.UncheckedStop;
 
 /**
  * The outcome is unknown, and the same request may be sent again. It is a {@link CompletionException} without a stack
@@ -118,5 +119,11 @@ public final class Unavailable extends CompletionException {
 
     public static Unavailable expiring() {
         return new Unavailable("the key is at the end of its retention", false);
+    }
+
+    static Unavailable ofUnconfirmedDate() {
+        return new Unavailable("the date is unconfirmed, since the clocks have leapt by over ten minutes across a stop;"
+                + " writes wait until they are corrected, or until a time daemon or " + UncheckedStop.CHECK
+                + " confirms them", false);
     }
 }

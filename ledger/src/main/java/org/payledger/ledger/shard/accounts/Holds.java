@@ -91,9 +91,14 @@ public final class Holds {
         lapsedMicros = micros;
     }
 
+    /** See {@link UncheckedStops#longestLeapMicros}. */
+    public long longestLeapMicros(boolean followsStop) {
+        return stops.longestLeapMicros(followsStop, lapsedMicros);
+    }
+
     /** Before {@link #enter}, if no stopwatch has run since the last log entry. */
     public void noteStop(long time) {
-        stops.note(lapsedMicros, time, journal.lastPosition());
+        stops.note(lapsedMicros, time, jumps.dates().lagAt(time), journal.lastPosition());
     }
 
     private boolean hasDeadlines() {

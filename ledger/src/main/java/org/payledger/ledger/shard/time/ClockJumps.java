@@ -8,8 +8,8 @@ import org.payledger.ledger.shard.state.Stopwatch;
 
 /**
  * How ledger time follows the leader's date. A <b>leap</b> is a step of over a second that no replica's stopwatch saw
- * pass. It may be downtime or a wrong date. A date that is over a week ahead is not followed at all, since ledger time
- * can never come back. Only an operator moves the time that far.
+ * pass. It may be downtime or a wrong date, and ledger time can never come back. So a date that is too far ahead is not
+ * followed at all: over ten minutes across a stop, until the clocks have been checked, and over a week in any case.
  */
 public final class ClockJumps {
     static final long TOLERANCE_MICROS = TimeUnit.SECONDS.toMicros(1);
@@ -31,11 +31,15 @@ public final class ClockJumps {
         doubtMicros = micros;
     }
 
-    /** The time of a new log entry. It is later than the last, even if the leader's date has gone back. */
-    public long timeOfEntry(long leaderClockMicros, @Nullable Stopwatch stopwatch) {
+    /**
+     * The time of a new log entry. It is later than the last, even if the leader's date has gone back.
+     *
+     * @param longestLeapMicros see {@link UncheckedStops#longestLeapMicros}
+     */
+    public long timeOfEntry(long leaderClockMicros, @Nullable Stopwatch stopwatch, long longestLeapMicros) {
         long seen = header.clock + Math.max(1, header.ageing.seenUntil(stopwatch));
         boolean ignored = header.follows(RuleVersion.V0_4) && (header.clock > 0 || !founding)
-                && leaderClockMicros - seen > LONGEST_OUTAGE_MICROS;
+                && leaderClockMicros - seen > Math.min(longestLeapMicros, LONGEST_OUTAGE_MICROS);
         dates = new Dates(leaderClockMicros, Math.max(0, doubtMicros), Math.max(0, -doubtMicros), ignored);
         if (ignored) return seen;
         // Half of the clocks are too few to make it leap, or to slow it.

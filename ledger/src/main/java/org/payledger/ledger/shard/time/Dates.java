@@ -17,7 +17,7 @@ public record Dates(long micros, long doubtedMicros, long tiedMicros, boolean ig
     }
 
     /** How far a ledger time is behind a date that it does not follow, or 0. */
-    long lagAt(long time) {
+    public long lagAt(long time) {
         boolean waitsForFirstTime = time < Ageing.BEFORE_ANY_LEDGER;
         return ignored && !waitsForFirstTime ? Math.max(0, micros - time) : 0;
     }

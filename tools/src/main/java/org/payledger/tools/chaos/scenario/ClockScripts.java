@@ -4,6 +4,7 @@ import static org.payledger.tools.chaos.fault.Machine.Setting.CLOCK_OFFSET_SECON
 
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.TimeoutException;
 import org.payledger.tools.chaos.fault.Testbed;
 import org.payledger.tools.chaos.history.Operation.PlaceHold;
@@ -13,7 +14,7 @@ import org.payledger.tools.chaos.history.Views.Created;
 
 /** Every clock is wrong at once. */
 record ClockScripts(Stage stage, Testbed bed) {
-    /** All nodes restart two hours ahead. No replica saw that time pass, so a hold of one hour must still be open. */
+    /** All nodes restart two hours ahead, and an operator confirms that date. No replica saw that time pass, so a hold of one hour must still be open. */
     void aheadAtRestart() throws IOException, InterruptedException, TimeoutException {
         String hold = stage.insist(bed.nodes(), new PlaceHold("hold", "c0", Stage.SHOP, 100, "USD", 3600))
                 .as(Created.class).id();
@@ -22,6 +23,8 @@ record ClockScripts(Stage stage, Testbed bed) {
             bed.machine(node).set(CLOCK_OFFSET_SECONDS, Duration.ofHours(2).toSeconds());
         stage.start(bed.nodes());
         stage.awaitHealth();
+        stage.offer(bed.nodes(), Duration.ofSeconds(1));
+        stage.confirmDate(Instant.now().plus(Duration.ofHours(2)));
         stage.offer(bed.nodes(), Duration.ofSeconds(5));
         stage.insist(bed.nodes(), new ReadHold(hold));
         stage.insist(bed.nodes(), new VoidHold("void", hold));

@@ -6,6 +6,7 @@ import static org.payledger.tools.chaos.check.Promise.RECOVERY;
 
 import java.io.IOException;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -243,6 +244,13 @@ public final class Stage implements AutoCloseable {
         Reply reply = teller.unrecorded(node, Request.get("/v1/status"));
         if (reply.status() == 401) turnRootOn(node);
         return reply.succeeded() ? reply.as(JsonNode.class) : MissingNode.getInstance();
+    }
+
+    /** Moves ledger time to a date that the nodes' clocks have reached, as an operator does after a long stop. */
+    void confirmDate(Instant date) throws InterruptedException, TimeoutException {
+        byte[] body = ("{\"to\":\"" + date + "\"}").getBytes(StandardCharsets.UTF_8);
+        await("ledger time to move",
+                () -> teller.unrecorded(bed.nodes().getFirst(), Request.post("/v1/cluster/time", body)).succeeded());
     }
 
     boolean listens(int node) {
