@@ -112,6 +112,7 @@ final class ReusedKeysTest extends LedgerScript {
         for (int stop = 0; stop < 11; stop++) {
             world.pass(3 * DAY);
             IntStream.range(0, 4).forEach(world::restart);
+            world.await(gateway.advanceTime(world.date(0)));
             sweepAfter(0);
         }
         pay();

@@ -77,6 +77,7 @@ final class SharedHorizonTest extends ForcedLedger {
         List<Long> before = horizons(world);
         world.pass(6 * DAY);
         restore();
+        world.await(gateway.advanceTime(world.date(LOSER)));
         assertThat(horizons(world)).isEqualTo(before).doesNotContain(0L);
         world.age(0);
         assertLasts(paid, 32);
@@ -217,6 +218,7 @@ final class SharedHorizonTest extends ForcedLedger {
         world.pass(micros);
         world.restart(shard);
         world.age(0);
+        world.await(gateway.advanceTime(world.date(shard)));
     }
 
     private void assertLasts(TransactionId paid, int days) {

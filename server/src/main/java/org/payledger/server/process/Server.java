@@ -137,7 +137,8 @@ public final class Server implements AutoCloseable {
                 registry));
         keep(new ExceptionCounts(first, hosts, node.background().gateway(), registry));
         var clockCheck = new ClockCheck(node.background().gateway(), TimeDaemon::read,
-                shard -> hosts.all().stream().filter(host -> host.number() == shard).mapToLong(ShardHost::lagMicros).sum());
+                shard -> hosts.all().stream().filter(host -> host.number() == shard).mapToLong(ShardHost::lagMicros)
+                        .sum());
         keep(new Chore(first, "check the clocks", Duration.ofSeconds(1),
                 () -> clockCheck.round(hosts.all().stream().filter(ShardHost::leads).map(ShardHost::number).toList())));
         keep(new Chore(first, "give way if the certificate has expired", Duration.ofSeconds(1), () -> {

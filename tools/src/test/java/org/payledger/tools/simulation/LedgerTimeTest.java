@@ -385,7 +385,8 @@ final class LedgerTimeTest extends LedgerTimeScript {
         started(cluster);
         long leapt = call(cluster, gateway -> gateway.tick(0)) - before;
         assertThat(Duration.ofMillis(leapt / 1000).toDays()).as("days that ledger time has leapt").isZero();
-        assertThatThrownBy(() -> call(cluster, gateway -> gateway.submit("pay", TOP_UP))).hasMessageContaining(UNCONFIRMED);
+        assertThatThrownBy(() -> call(cluster, gateway -> gateway.submit("pay", TOP_UP)))
+                .hasMessageContaining(UNCONFIRMED);
     }
 
     /** Neither a second stop nor a monotonic clock that has measured the first lets the leap through. */

@@ -40,7 +40,8 @@ public final class UncheckedStops {
     public static void noteRestore(Store rows, LedgerRules rules) {
         var store = new GuardedStore(rows);
         var header = new Header(store, rules);
-        if (!header.follows(RuleVersion.V0_7)) new UncheckedStops(store, header).note(0, header.clock, 0, store.lastPosition());
+        if (!header.follows(RuleVersion.V0_7))
+            new UncheckedStops(store, header).note(0, header.clock, 0, store.lastPosition());
     }
 
     public Reply set(Command.SetRegister command) {
