@@ -5,10 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -51,6 +49,9 @@ final class Arbitration implements Arbiter {
         }
     }
 
+    /** Whether a replica lacks the archive's end. */
+    private record Comparison(ShardHost host, LogMark end) {}
+
     private static final Logger LOG = LoggerFactory.getLogger(Arbitration.class);
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
@@ -65,7 +66,8 @@ final class Arbitration implements Arbiter {
     private final Peers peers;
     private final Waiver waiver;
     private final Duration chunkEvery;
-    private final Map<Integer, CompletableFuture<Reading>> readings = new HashMap<>();
+    private final LateAnswers<String, Reading> readings;
+    private final LateAnswers<Comparison, Boolean> comparisons;
 
     /** The claims that this node's replicas have held or withdrawn, which count even if the archive loses them or is moved. */
     private final Set<String> held = new HashSet<>();
@@ -87,7 +89,12 @@ final class Arbitration implements Arbiter {
         maps = check.maps();
         pollNanos = loop.nanoTime();
         waivedUntilNanos = pollNanos;
-        peers.onWaiver(() -> waivedUntilNanos = loop.nanoTime() + Waiver.LIFE.toNanos());
+        // A reading must last until the next try, and a comparison until the next reading has ended.
+        readings = new LateAnswers<>(loop::nanoTime, 2 * PATIENCE_NANOS);
+        comparisons = new LateAnswers<>(loop::nanoTime, TimeUnit.MINUTES.toNanos(10));
+        peers.onWaiver(() -> {
+            if (loop.nanoTime() - waivedUntilNanos >= 0) waivedUntilNanos = loop.nanoTime() + Waiver.LIFE.toNanos();
+        });
     }
 
     static String takenOver(ClusterArchive archive, String successor) {
@@ -154,7 +161,7 @@ final class Arbitration implements Arbiter {
             Optional<String> objection = objectionOfClaims(group, history, settings);
             return objection.isPresent()
                     ? completedFuture(objection)
-                    : briefly(objectionOfLog(group, reading.endOf(history)), settings);
+                    : objectionOfLog(group, reading.endOf(history), settings);
         }, loop).exceptionallyComposeAsync(failure -> (hasSureVoter
                 ? completedFuture(true)
                 : mayDoWithout(group, settings))
@@ -163,7 +170,8 @@ final class Arbitration implements Arbiter {
                         : Optional.of("it waits for the archive, which alone can show that the shard has not gone on"
                                 + " elsewhere: " + Destination.reasonOf(failure) + ". Put that right. If no quorum was"
                                 + " forced, no cluster restored and no disk put back since it last served, you can run"
-                                + " `payledger cluster skip-archive` on this node"))),
+                                + " `payledger cluster skip-archive` on this node. If the archive is lost for good, do that"
+                                + " first, and then begin a new one with `payledger cluster archive`"))),
                 loop);
     }
 
@@ -266,27 +274,23 @@ final class Arbitration implements Arbiter {
                         + " `payledger cluster force-quorum` again"));
     }
 
-    private CompletableFuture<Optional<String>> objectionOfLog(int shard, @Nullable LastState end) {
+    private CompletableFuture<Optional<String>> objectionOfLog(int shard, @Nullable LastState end,
+            ArchiveSettings settings) {
         ShardHost host = hosts.get(shard);
         if (host == null || end == null) return completedFuture(Optional.empty());
-        return check.lacks(host, end).thenApply(lacks -> Optional.of(WENT_BACK).filter(_ -> lacks));
+        return comparisons.await(shard, new Comparison(host, end.end()), () -> check.lacks(host, end),
+                lacks -> briefly(lacks, settings)).thenApply(lacks -> Optional.of(WENT_BACK).filter(_ -> lacks));
     }
 
-    /** A reading that hangs is not begun again, and its result still counts when it comes. */
     private CompletableFuture<Reading> read(int shard, ArchiveSettings settings, ClusterMap map) {
-        CompletableFuture<Reading> reading = readings.get(shard);
-        if (reading == null || reading.isDone()) {
-            reading = loop.offload(Loop.Workers.URGENT, () -> {
-                ArchiveCheck.Trail trail = check.trailFrom(settings.location(), map);
-                if (settings.identity() != null) trail.requireOwn();
-                List<LastState> ends = new ArrayList<>();
-                for (ClusterArchive archive : trail.archives())
-                    ends.addAll(LastState.ofEachStretch(archive.shard(shard)));
-                return new Reading(ends, claimsAlong(trail));
-            });
-            readings.put(shard, reading);
-        }
-        return briefly(reading, settings);
+        return readings.await(shard, settings.location(), () -> loop.offload(Loop.Workers.URGENT, () -> {
+            ArchiveCheck.Trail trail = check.trailFrom(settings.location(), map);
+            if (settings.identity() != null) trail.requireOwn();
+            List<LastState> ends = new ArrayList<>();
+            for (ClusterArchive archive : trail.archives())
+                ends.addAll(LastState.ofEachStretch(archive.shard(shard)));
+            return new Reading(ends, claimsAlong(trail));
+        }), reading -> briefly(reading, settings));
     }
 
     private CompletableFuture<Claims> readClaims(ArchiveSettings settings, ClusterMap map) {

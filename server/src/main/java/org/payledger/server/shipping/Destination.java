@@ -123,8 +123,8 @@ final class Destination {
                     + (found == null
                             ? " holds no archive of this cluster"
                             : " holds another archive than the cluster's")
-                    + ". Mount the right one. If that is lost, begin again with `payledger cluster archive " + location
-                    + "`");
+                    + ". Mount the right one. If that is lost, run `payledger cluster skip-archive` on a node that waits"
+                    + " for it, if any does, and then begin again with `payledger cluster archive " + location + "`");
         }
         if (!Objects.equals(stamped, found.identity())) archive.stamp(found.identity());
         stamped = found.identity();

@@ -161,8 +161,15 @@ final class Peers {
         waived = listener;
     }
 
+    /** Repeats it for the nodes that start later. It stops just short of the waiver's end, which a late repeat would renew. */
     void spreadWaiver() {
+        spreadWaiverUntil(loop.nanoTime() + Waiver.LIFE.toNanos() - TimeUnit.MILLISECONDS.toNanos(LOOK_MILLIS));
+    }
+
+    private void spreadWaiverUntil(long endNanos) {
+        if (loop.nanoTime() - endNanos >= 0) return;
         maps.current().present().forEach(member -> ask(member.id(), Lane.CONTROL, new Waive(), LOOK_MILLIS));
+        loop.schedule(TimeUnit.SECONDS.toNanos(1), () -> spreadWaiverUntil(endNanos));
     }
 
     private CompletableFuture<byte[]> ask(int node, Lane lane, Question question, long timeoutMillis) {

@@ -294,6 +294,32 @@ final class OneHistoryTest extends ArchivedShard {
         }
     }
 
+    @Test
+    void skippingTheArchiveCountsOnANodeThatStartsWithinItsMinute() throws IOException {
+        cluster.ids().forEach(id -> archive.bucket.failing.put(id, 1.0));
+        losePower();
+        NodeProcess giver = cluster.running().stream()
+                .filter(node -> script.problem(node.id, 0).contains("skip-archive")).findFirst().orElseThrow();
+        List<Integer> others = cluster.ids().stream().filter(id -> id != giver.id).toList();
+        var waiver = new Waiver(NodeProcess.directoryOn(giver.machine.disk()));
+        waiver.give(giver.machine.wallMicros());
+        cluster.demand("the waiver to be taken", () -> !waiver.isWaiting());
+        others.forEach(id -> cluster.machine(id).losePower());
+        script.runFor(5);
+        others.forEach(cluster::start);
+        script.runFor(5);
+
+        // After this, only the nodes that started late can know of the waiver, and nobody is sure of its vote.
+        giver.machine.losePower();
+        others.forEach(id -> script.node(id).process.pause());
+        script.runFor(15);
+        others.forEach(id -> script.node(id).process.resume());
+        cluster.start(giver.id);
+
+        assertThat(cluster.await(() -> !cluster.leadersOf(0).isEmpty(), Duration.ofSeconds(30))).as("a leader")
+                .isTrue();
+    }
+
     private void cutTheSurvivorOff() {
         cluster.isolate(2);
         script.runFor(8);
