@@ -233,7 +233,7 @@
           </includes>
           <excludes>
             <exclude>**/*$*</exclude>
-            <exclude>${test.without}/**</exclude>
+            <exclude>${test.without}</exclude>
           </excludes>
           <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow ${test.jit}</argLine>
           <environmentVariables><PAYLEDGER_JAVA_OPTS>${test.jit}</PAYLEDGER_JAVA_OPTS></environmentVariables>
