@@ -23,7 +23,12 @@
     <module>simulator</module>
     <module>consensus</module>
     <module>server</module>
-    <module>client</module>
+    <module>archive</module>
+    <module>stripe</module>
+    <module>node</module>
+    <module>clients/java</module>
+    <module>commands</module>
+    <module>chaos</module>
     <module>tools</module>
   </modules>
 
@@ -37,6 +42,8 @@
     <!-- With these two, ./check divides the tests into parts. -->
     <test.within>org</test.within>
     <test.without>none</test.without>
+    <!-- A module sets this to false if other modules' tests use its test classes. -->
+    <fixtures.skip>true</fixtures.skip>
   </properties>
 
   <dependencyManagement>
@@ -125,7 +132,39 @@
       </dependency>
       <dependency>
         <groupId>org.payledger</groupId>
+        <artifactId>payledger-server</artifactId>
+        <version>${project.version}</version>
+        <type>test-jar</type>
+        <scope>test</scope>
+      </dependency>
+      <dependency>
+        <groupId>org.payledger</groupId>
+        <artifactId>payledger-archive</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.payledger</groupId>
+        <artifactId>payledger-stripe</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.payledger</groupId>
+        <artifactId>payledger-node</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.payledger</groupId>
         <artifactId>payledger-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.payledger</groupId>
+        <artifactId>payledger-commands</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.payledger</groupId>
+        <artifactId>payledger-chaos</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -219,6 +258,13 @@
             <manifest><addDefaultImplementationEntries>true</addDefaultImplementationEntries></manifest>
           </archive>
         </configuration>
+        <executions>
+          <execution>
+            <id>fixtures</id>
+            <goals><goal>test-jar</goal></goals>
+            <configuration><skip>${fixtures.skip}</skip></configuration>
+          </execution>
+        </executions>
       </plugin>
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>

@@ -28,6 +28,8 @@
       </includes>
       <excludes>
         <exclude>deploy/archive.xml</exclude>
+        <!-- Its jar is in lib. -->
+        <exclude>clients/java/**</exclude>
         <exclude>%regex[clients/(.*/)?(generated|node_modules|dist|build|[^/]*cache[^/]*|[^/]*egg-info)(/.*)?]</exclude>
       </excludes>
     </fileSet>

@@ -7,43 +7,12 @@
     <version>0.7.0</version>
   </parent>
   <artifactId>payledger-tools</artifactId>
-  <description>The payledger command.</description>
+  <description>The payledger command's entry point, the release archive, and the tests of whole nodes.</description>
 
   <dependencies>
     <dependency>
       <groupId>org.payledger</groupId>
-      <artifactId>payledger-server</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.payledger</groupId>
-      <artifactId>payledger-client</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>info.picocli</groupId>
-      <artifactId>picocli</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>de.siegmar</groupId>
-      <artifactId>fastcsv</artifactId>
-      <version>4.4.0</version>
-    </dependency>
-    <dependency>
-      <groupId>org.dhatim</groupId>
-      <artifactId>fastexcel</artifactId>
-      <version>0.20.2</version>
-    </dependency>
-    <dependency>
-      <groupId>org.hdrhistogram</groupId>
-      <artifactId>HdrHistogram</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>ch.qos.logback</groupId>
-      <artifactId>logback-classic</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.bouncycastle</groupId>
-      <artifactId>bcpkix-jdk18on</artifactId>
-      <version>1.87</version>
+      <artifactId>payledger-chaos</artifactId>
     </dependency>
     <dependency>
       <groupId>org.seleniumhq.selenium</groupId>

@@ -17,7 +17,6 @@ import org.payledger.net.NettyLoops;
 import org.payledger.server.auth.ApiKey;
 import org.payledger.server.auth.Secrets;
 import org.payledger.server.auth.WebhookSigner;
-import org.payledger.server.healing.FakeProcessor;
 import org.payledger.server.http.HttpServer;
 import org.payledger.server.http.Limits;
 import org.payledger.server.http.Routes;
@@ -91,9 +90,11 @@ public final class TestNode implements AutoCloseable {
     /** Waits until a forced quorum of shard 0 has turned the keys off, and then does as an operator would. */
     public void turnRootOnAfterLoss(MemoryLedger forced) throws InterruptedException {
         String target = "/v1/api_keys/" + ApiKey.idOf(Secrets.hash(ROOT_KEY)) + "/enable";
-        FakeProcessor.await(() -> forced.keysLeft().stream()
-                .anyMatch(rescue -> call("POST", target, "", bearer(rescue)).status() == 200));
-        FakeProcessor.await(() -> get("/v1/api_keys").status() == 200);
+        while (!forced.keysLeft().stream()
+                .anyMatch(rescue -> call("POST", target, "", bearer(rescue)).status() == 200))
+            Thread.sleep(10);
+        while (get("/v1/api_keys").status() != 200)
+            Thread.sleep(10);
     }
 
     public Answer post(String target, String body) {

@@ -65,7 +65,7 @@ enum Language {
         Files.walkFileTree(from, new SimpleFileVisitor<>() {
             @Override
             public FileVisitResult preVisitDirectory(Path folder, BasicFileAttributes attributes) throws IOException {
-                if (folder.getFileName().toString().matches("node_modules|dist|build|.*cache.*|.*egg-info"))
+                if (folder.getFileName().toString().matches("node_modules|dist|build|target|.*cache.*|.*egg-info"))
                     return FileVisitResult.SKIP_SUBTREE;
                 Files.createDirectories(to.resolve(from.relativize(folder)));
                 return FileVisitResult.CONTINUE;

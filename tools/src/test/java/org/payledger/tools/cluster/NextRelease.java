@@ -49,7 +49,7 @@ final class NextRelease {
         release.edit("server", "api/Documents", "(void transfer\\(.*?startObject\\(\\);)",
                 "$1 if (recorded.cause() instanceof Cause.Transfer(_, _, _, String memo) && memo != null)"
                         + " json.field(\"memo\", memo);");
-        release.edit("server", "cluster/NodeReport", "(record Replica\\([^{]*)\\) \\{",
+        release.edit("node", "cluster/NodeReport", "(record Replica\\([^{]*)\\) \\{",
                 "$1, " + SINCE + "(value = " + version + ", ignorable = true)" + TEXT + "hint) {"
                         + "public Replica(int s, Phase p, long a, long d, String t, List<Integer> v, Integer f, List<Integer> b, List<Integer> u) {"
                         + " this(s, p, a, d, t, v, f, b, u, \"new\"); }");
@@ -57,7 +57,8 @@ final class NextRelease {
     }
 
     private void edit(String module, String name, String pattern, String replacement) throws IOException {
-        Path source = Path.of("..", module, "src/main/java/org/payledger", module, name + ".java");
+        String root = module.equals("node") ? "server" : module;
+        Path source = Path.of("..", module, "src/main/java/org/payledger", root, name + ".java");
         Matcher found = Pattern.compile(pattern, Pattern.DOTALL).matcher(Files.readString(source));
         assertThat(found.find()).as("%s has %s", source, pattern).isTrue();
         Path edited = Files.createDirectories(directory.resolve("src").resolve(name)).resolve(source.getFileName());

@@ -20,7 +20,9 @@ class KnownIssuesPageTest {
     @Test
     void theKnownIssuesNameExactlyTheTestsThatAreExpectedToFail() throws IOException {
         List<String> marked = new ArrayList<>();
-        for (Path module : Disk.list(Path.of(".."))) {
+        List<Path> modules = new ArrayList<>(Disk.list(Path.of("..")));
+        modules.add(Path.of("../clients/java"));
+        for (Path module : modules) {
             Path tests = module.resolve("src/test/java");
             if (!Files.isDirectory(tests)) continue;
             try (Stream<Path> files = Files.walk(tests)) {

@@ -5,6 +5,7 @@
     <groupId>org.payledger</groupId>
     <artifactId>payledger</artifactId>
     <version>0.7.0</version>
+    <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>payledger-client</artifactId>
   <description>The Java client.</description>
