@@ -38,3 +38,20 @@ These come from reading the code. Only the last was built.
 A cluster of 0.5.0 or 0.6.0 stops once, or upgrades twice. After the stop, only a backup takes it back. The simulation of
 whole nodes now upgrades from version 7, so the step from 5 or 6 is left to the ledger's own simulations and to
 `EarlierReleasesTest`.
+
+## On real processes
+
+Three nodes of each built release took payments and refunds from eight callers throughout. Afterwards every key was sent
+again, every balance was compared, `verify` ran, and a backup from before the upgrade was restored. So was the archive, but
+for 0.5.0, which has none. Before each full stop, a new node was started beside the old ones, and exited with its data unchanged.
+
+| Upgrade | Writes | Wrong answers |
+|---|---|---|
+| 0.7.0 one node at a time, all the way back, forward again, and finalized. Two stops were kills | 11,009 and 9,822, in two runs | None |
+| 0.6.0, stopped | 2,134 | None |
+| 0.6.0, killed | 2,658 and 3,110, in two runs | None |
+| 0.7.0 at version 6, killed | 2,483 | None |
+| 0.5.0, stopped | 3,127 | None |
+| 0.5.0, killed | 3,068 | None |
+
+These ran before most of version 8's rules were written.
