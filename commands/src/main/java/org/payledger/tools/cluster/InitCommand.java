@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Member;
+import org.payledger.server.cluster.ZoneSpread;
 import org.payledger.tools.cli.CommandFailure;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -68,6 +69,7 @@ public final class InitCommand implements Callable<Integer> {
                 : "Copy each directory to its machine, once, and run `payledger node --dir DIRECTORY` there.");
         out.println("The admin key is in " + directory.accessFile() + ". Give each service the URLs"
                 + (security.tls() ? ", ca.pem" : "") + " and a key from `payledger keys create`.");
+        ZoneSpread.warning(map).ifPresent(out::println);
         if (map.archive() == null) out.println(ArchiveOptions.NO_ARCHIVE);
         out.flush();
     }

@@ -317,9 +317,14 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
 
     /**
      * Takes a silent node's shards from it, unless half of its zone is dead already, and not replaced. The rest of a zone must take what
-     * its dead held, and an outage of the zone would heap every shard on its last few nodes.
+     * its dead held, and an outage of the zone would heap every shard on its last few nodes. Nor may the rebuilding give one zone
+     * a shard's majority, which could then acknowledge payments alone.
      */
     ClusterMap dead(int node) {
+        return mayGiveUp(node) ? Planner.plan(with(member(node).with(State.DEAD))) : this;
+    }
+
+    boolean mayGiveUp(int node) {
         Member silent = member(node);
         List<State> zone = members.stream().filter(other -> other.zone().equals(silent.zone()) && other.takesReplicas())
                 .filter(other -> other.state() == State.ACTIVE
@@ -327,7 +332,7 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
                 .map(Member::state).toList();
         boolean room = !silent.takesReplicas()
                 || Collections.frequency(zone, State.DEAD) < Math.max(1, zone.size() / 2);
-        return silent.state() == State.ACTIVE && room ? Planner.plan(with(silent.with(State.DEAD))) : this;
+        return silent.state() == State.ACTIVE && room && ZoneSpread.canSpare(this, silent);
     }
 
     public ClusterMap draining(int node) {

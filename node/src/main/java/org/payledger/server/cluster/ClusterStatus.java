@@ -67,6 +67,8 @@ public record ClusterStatus(String version, int clusterVersion, int node, long m
         List<String> problems = new ArrayList<>();
         List<Node> nodes = map.present().stream()
                 .map(member -> node(map, member, byNode, clockMicros, problems)).toList();
+        problems.addAll(CutLinks.problems(map, own.node(), byNode));
+        ZoneSpread.problem(map).ifPresent(problems::add);
         if (clockMicros == NO_TIME) problems.addAll(differingClocks(reports));
         int[] slots = SlotMove.counts(map.slots(), map.placements().size());
         List<Shard> shards = IntStream.range(0, slots.length)
@@ -86,13 +88,18 @@ public record ClusterStatus(String version, int clusterVersion, int node, long m
                 openExceptions, traffic, audit, ArchiveStatus.NONE, problems,
                 Stream.of(Finalization.toDo(map, reports, known).stream(), resending(known), uncheckedClocks(known),
                         unevenHealing(reports),
-                        slowMachines(reports), ZoneSpread.toDo(map).stream()).flatMap(steps -> steps).toList());
+                        slowMachines(reports), ZoneSpread.toDo(map).stream(), awaitedZones(map, byNode)).flatMap(steps -> steps).toList());
     }
 
     ClusterStatus withArchive(ArchiveStatus.Survey found) {
         return new ClusterStatus(version, clusterVersion, node, mapVersion, settled, nodes, shards, openExceptions,
                 traffic,
                 audit, found.status(), Stream.concat(problems.stream(), found.problems().stream()).toList(), toDo);
+    }
+
+    private static Stream<String> awaitedZones(ClusterMap map, Map<Integer, NodeReport> reports) {
+        return map.present().stream().filter(member -> !reports.containsKey(member.id()))
+                .flatMap(member -> ZoneSpread.whyNotRebuilt(map, member, reports.keySet()).stream());
     }
 
     private static Stream<String> resending(List<ShardStatus> shards) {
@@ -192,7 +199,10 @@ public record ClusterStatus(String version, int clusterVersion, int node, long m
             else if (replica.map(NodeReport.Replica::problem).isEmpty() && placement.members().contains(holder))
                 behind.add(holder);
         }
-        if (leader == null && !placement.members().isEmpty()) {
+        if (leader == null && !caughtUp.isEmpty()) {
+            problems.add("Shard " + id + "'s leader does not answer this node, but the nodes " + caughtUp
+                    + " follow it.");
+        } else if (leader == null && !placement.members().isEmpty()) {
             problems.add("Shard " + id + " has no leader.");
             remedy(id, placement.holders(), reports).ifPresent(problems::add);
         }
@@ -206,11 +216,12 @@ public record ClusterStatus(String version, int clusterVersion, int node, long m
                 dependable(id, leader, placement.holders(), reports), placement.goal(), slots);
     }
 
-    /** What ends the wait of a shard that has no leader, if some of its nodes are silent. */
+    /** What ends the wait of a shard that has no leader, if some of its nodes are silent to all its replicas. */
     private static Optional<String> remedy(int shard, List<Integer> holders, Map<Integer, NodeReport> reports) {
         List<Integer> silent = holders.stream().filter(node -> !reports.containsKey(node)).sorted().toList();
         List<Integer> running = holders.stream().filter(reports::containsKey).sorted().toList();
-        if (silent.isEmpty()) return Optional.empty();
+        if (silent.isEmpty() || silent.stream().anyMatch(node -> CutLinks.isHeardByAnother(node, shard, holders, reports)))
+            return Optional.empty();
         return Optional.of("Shard " + shard + " waits for the nodes " + silent
                 + ", and no new node can take their place until it has a leader. Start them, at the same address and on an"
                 + " empty disk if theirs is lost. If that cannot be done, or the shard still waits, "

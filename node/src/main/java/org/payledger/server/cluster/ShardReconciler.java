@@ -252,14 +252,19 @@ final class ShardReconciler {
     private CompletableFuture<?> reportSilentNode() {
         ClusterMap map = node.map();
         for (int other : map.placements().get(shard).involved().toList()) {
-            if (other != node.self() && map.member(other).state() == Member.State.ACTIVE
+            if (other != node.self() && !node.gossip().isAnswering(other) && map.mayGiveUp(other)
                     && node.gossip().takeSilence(other, node.rebuildAfter())) {
-                LOG.warn("Node {} has been silent for {} s, so its replicas will be rebuilt elsewhere if there is room",
-                        other, node.rebuildAfter().toSeconds());
-                return giveUp(other, map);
+                return isZoneDown(other, map).thenCompose(down -> down ? DONE : giveUp(other, map));
             }
         }
         return DONE;
+    }
+
+    /** The replicas would go to nodes that are just as silent, and all be copied again when the zone returns. */
+    private CompletableFuture<Boolean> isZoneDown(int silent, ClusterMap map) {
+        List<Integer> mates = ZoneSpread.matesOf(map, silent);
+        return node.gossip().silentAmong(mates)
+                .thenApplyAsync(alsoSilent -> !mates.isEmpty() && alsoSilent.size() == mates.size(), loop);
     }
 
     private CompletableFuture<List<NodeReport>> reportsOf(List<Integer> nodes) {
@@ -269,7 +274,9 @@ final class ShardReconciler {
     }
 
     /** A node that ran out of memory over the copies would take its own replicas down too. */
-    private CompletableFuture<?> giveUp(int silent, ClusterMap map) {
+    private CompletableFuture<Void> giveUp(int silent, ClusterMap map) {
+        LOG.warn("Node {} has been silent for {} s, so its replicas will be rebuilt elsewhere if there is room", silent,
+                node.rebuildAfter().toSeconds());
         return loop.offload(Loop.Workers.BACKGROUND, () -> HeapRoom.burdened(map, map.dead(silent)))
                 .thenCompose(this::reportsOf).thenCompose(reports -> node.register().change(latest -> {
                     try {
@@ -278,6 +285,6 @@ final class ShardReconciler {
                         LOG.warn("The replicas of node {} are not rebuilt: {}", silent, noRoom.getMessage());
                         return latest;
                     }
-                }));
+                })).thenCompose(_ -> DONE);
     }
 }

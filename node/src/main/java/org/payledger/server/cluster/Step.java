@@ -41,9 +41,14 @@ sealed interface Step {
             List<Integer> members = Stream.concat(now.members().stream(), unlisted.stream()).toList();
             return Optional.of(new Publish(new Placement(members, joining, goal)));
         }
-        // Of those that answer, one that crowds a zone goes first. A leader cannot remove itself, so it goes last.
+        boolean keepsZones = ZoneSpread.majorityAmong(map, goal).isEmpty()
+                && ZoneSpread.majorityAmong(map, voters).isEmpty();
+        // A lost voter goes first, unless that leaves one zone a majority. Of those that answer, one that crowds a zone does.
+        // A leader cannot remove itself, so it goes last.
         Optional<Integer> surplus = voters.stream().filter(node -> !goal.contains(node))
-                .min(Comparator.<Integer, Boolean>comparing(node -> node == self || answering.test(node))
+                .min(Comparator.<Integer, Boolean>comparing(node -> keepsZones && ZoneSpread
+                        .majorityAmong(map, voters.stream().filter(other -> !other.equals(node)).toList()).isPresent())
+                        .thenComparing(node -> node == self || answering.test(node))
                         .thenComparingLong(node -> -zoneMates(map, node, voters).count())
                         .thenComparing(node -> node == self));
         // A node that answers is not let go while one that stays is behind or down, or while its word is needed.
@@ -96,6 +101,11 @@ sealed interface Step {
             if (now.members().contains(node)) return Optional.of(new Add(node));
             // With a second copy, the voter that it replaces would have to stay until one of them had been compared.
             if (whole && map.replicas() > 1 && voters.stream().anyMatch(uncompared::test)) continue;
+            // A voter that is lost or missing is not made up for in a zone that has its share.
+            if (!whole && keepsZones && zoneMates(map, node, voters)
+                    .filter(mate -> mate == self || answering.test(mate)).count() >= map.replicas() / 2) {
+                continue;
+            }
             if (!mayCopy(map, node)) continue;
             if (whole && !goal.contains(self) && zoneMates(map, node, voters).anyMatch(mate -> mate == self)) {
                 // Half of the voters would be in this zone until this leader could leave, so another leads that copy.

@@ -228,6 +228,19 @@ class StepTest {
         assertThat(Step.next(map, 0, 0, voters, _ -> true, _ -> true, node -> node == 4)).contains(new Step.Remove(1));
     }
 
+    /** Node 2 is lost, and node 5 of its zone does not answer either. */
+    @Test
+    void aLostVoterIsNotReplacedInAnotherVotersZone() {
+        ClusterMap zoned = Clusters.founded(6, 3, 1, 3);
+        List<Integer> goal = List.of(3, 4, 5);
+        IntPredicate answering = node -> node % 3 != 2;
+        List<Integer> voters = List.of(0, 1, 2);
+        assertThat(next(zoned.with(0, new Placement(voters, null, goal)), 0, 0, voters, answering, answering))
+                .isEmpty();
+        assertThat(next(zoned.with(0, new Placement(voters, 4, goal)), 0, 0, List.of(0, 1, 2, 4), answering, answering))
+                .contains(new Step.Remove(1));
+    }
+
     private static Optional<Step> next(ClusterMap map, int shard, int self, List<Integer> voters,
             IntPredicate answering, IntPredicate fitToLead) {
         return Step.next(map, shard, self, voters, answering, fitToLead, _ -> false);

@@ -44,4 +44,27 @@ class ZoneSpreadTest {
     private static void assertAllowed(ClusterMap before, ClusterMap after, int leaving, List<NodeReport> reports) {
         assertThat(ZoneSpread.checked(before, after, leaving, reports)).isEqualTo(after);
     }
+
+    @Test
+    void noNodeIsGivenUpIfOneZoneWouldThenHoldAMajority() {
+        assertThat(map.dead(2)).isEqualTo(map);
+        assertThat(map.dead(0).member(0).state()).isEqualTo(Member.State.DEAD);
+        assertThat(Clusters.joined(map, "zone-2", null).dead(2).member(2).state()).isEqualTo(Member.State.DEAD);
+        assertThat(Clusters.founded(4, 4, 2, 3).dead(2).member(2).state()).isEqualTo(Member.State.DEAD);
+        assertThat(Clusters.founded(4, 1, 2, 3).dead(2).member(2).state()).isEqualTo(Member.State.DEAD);
+        ClusterMap five = Clusters.joined(Clusters.founded(5, 3, 2, 5), "zone-0", null);
+        assertThat(five.dead(1)).isEqualTo(five);
+    }
+
+    @Test
+    void aMajorityInOneZoneIsAProblemUnlessTheClusterWasBuiltSo() {
+        assertThat(ZoneSpread.problem(map)).isEmpty();
+        ClusterMap crowded = Clusters.settled(map.draining(2));
+        assertThat(ClusterStatus.of(crowded, reports.getLast(), 0, reports, null).problems())
+                .anyMatch(problem -> problem.matches("One zone holds most replicas of the shards .0, 1.*Add a node.*"));
+        ClusterMap mending = Clusters.joined(crowded, "zone-9", null);
+        assertThat(ZoneSpread.problem(mending).orElseThrow()).contains("have been moved");
+        assertThat(ZoneSpread.problem(Clusters.settled(mending))).isEmpty();
+        assertThat(ZoneSpread.problem(Clusters.founded(3, 2, 1, 3))).isEmpty();
+    }
 }

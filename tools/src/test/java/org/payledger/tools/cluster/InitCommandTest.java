@@ -52,6 +52,13 @@ class InitCommandTest {
     }
 
     @Test
+    void warnsOfAMajorityInOneZone() {
+        assertThat(init(dir.resolve("two"), "--archive none a.example@x b.example@x c.example@y").out())
+                .contains("Warning: One zone holds most replicas of the shards [0]");
+        assertThat(init(dir.resolve("three"), MACHINES).out()).contains("Wrote a cluster").doesNotContain("One zone");
+    }
+
+    @Test
     void usesTlsBeyondLoopbackAndKeepsEverySecretPrivate() throws IOException {
         assertThat(init(dir, MACHINES).status()).isZero();
         var cluster = new ClusterDirectory(dir);

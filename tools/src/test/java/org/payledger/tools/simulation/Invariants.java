@@ -102,7 +102,9 @@ final class Invariants {
                         new Throwable("used here"));
         });
         Map<ShardHost, ReplicaStatus> seen = new HashMap<>();
+        var zones = new Zones(cluster);
         node.process.checkAfterEachTurn(() -> {
+            zones.look(node.map());
             for (ShardHost host : node.hosts()) {
                 ReplicaStatus status = host.replica().status();
                 diary.require(!String.valueOf(host.fitness().problem()).contains("another answer") || hasWrongRows,
