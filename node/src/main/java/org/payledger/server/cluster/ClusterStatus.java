@@ -88,7 +88,8 @@ public record ClusterStatus(String version, int clusterVersion, int node, long m
                 openExceptions, traffic, audit, ArchiveStatus.NONE, problems,
                 Stream.of(Finalization.toDo(map, reports, known).stream(), resending(known), uncheckedClocks(known),
                         unevenHealing(reports),
-                        slowMachines(reports), ZoneSpread.toDo(map).stream(), awaitedZones(map, byNode)).flatMap(steps -> steps).toList());
+                        slowMachines(reports), ZoneSpread.toDo(map).stream(), awaitedZones(map, byNode))
+                        .flatMap(steps -> steps).toList());
     }
 
     ClusterStatus withArchive(ArchiveStatus.Survey found) {
@@ -220,7 +221,8 @@ public record ClusterStatus(String version, int clusterVersion, int node, long m
     private static Optional<String> remedy(int shard, List<Integer> holders, Map<Integer, NodeReport> reports) {
         List<Integer> silent = holders.stream().filter(node -> !reports.containsKey(node)).sorted().toList();
         List<Integer> running = holders.stream().filter(reports::containsKey).sorted().toList();
-        if (silent.isEmpty() || silent.stream().anyMatch(node -> CutLinks.isHeardByAnother(node, shard, holders, reports)))
+        if (silent.isEmpty()
+                || silent.stream().anyMatch(node -> CutLinks.isHeardByAnother(node, shard, holders, reports)))
             return Optional.empty();
         return Optional.of("Shard " + shard + " waits for the nodes " + silent
                 + ", and no new node can take their place until it has a leader. Start them, at the same address and on an"
