@@ -99,6 +99,7 @@ final class ArchiveScript implements AutoCloseable {
         bucket.dateShift = bucket.dateShift.plusDays(forStore);
         cluster.ids().forEach(cluster::start);
         script.awaitWell();
+        if (forNodes > 0) DateConfirmation.give(cluster);
         script.runFor(15);
     }
 

@@ -43,10 +43,11 @@ record KeyExpiry(Cluster cluster, Callers callers, RandomGenerator random) {
         cluster.start(id);
     }
 
-    /** Ledger time follows this at once, but no replica has seen it pass. */
+    /** Ledger time follows this once it is confirmed, but no replica has seen it pass. */
     private void restartAllTwoDaysLater() {
         cluster.ids().forEach(id -> cluster.machine(id).kill());
         cluster.ids().forEach(id -> cluster.machine(id).shiftClock(Duration.ofDays(2)));
         cluster.ids().forEach(cluster::start);
+        DateConfirmation.give(cluster);
     }
 }
