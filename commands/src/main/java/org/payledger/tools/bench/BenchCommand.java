@@ -63,7 +63,7 @@ public final class BenchCommand implements Callable<Integer> {
         LoadOptions.require(!targetOptions.kills() || (!load.search && load.steps().size() == 1),
                 "--kill-node needs a run of one step");
         Team.Seat seat = seat();
-        try (Target target = targetOptions.open();
+        try (Target target = targetOptions.open(load.workload().stripe());
                 Bench bench = new Bench(load.workload(),
                         target.settings().withConnections(load.connectionsPerThread(target.settings().urls().size()),
                                 load.pipeline),

@@ -52,7 +52,8 @@ final class LoadOptions {
     @Option(names = "--cards", description = "Take each payment by card, with no customer.")
     private boolean cards;
 
-    @Option(names = "--stripe", description = "Send the notifications as Stripe's events, two for each success.")
+    @Option(names = "--stripe", description = "Send the notifications as Stripe's events, two for each success. "
+            + "A named cluster needs `payledger processor stripe`.")
     private boolean stripe;
 
     @Option(names = "--tagged", description = "Start each key with {payer}.")

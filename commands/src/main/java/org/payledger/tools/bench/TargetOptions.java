@@ -1,5 +1,6 @@
 package org.payledger.tools.bench;
 
+import org.payledger.tools.cluster.StripeStandIn;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,8 +46,9 @@ final class TargetOptions {
         return killed != null;
     }
 
-    Target open() throws IOException, InterruptedException {
-        if (!named.given()) return start(Objects.requireNonNullElse(nodes, 3));
+    /** @param stripe whether the load has Stripe's events */
+    Target open(boolean stripe) throws IOException, InterruptedException {
+        if (!named.given()) return start(Objects.requireNonNullElse(nodes, 3), stripe);
         LoadOptions.require(nodes == null && shards == null && port == null && scratch == null && killed == null,
                 "--nodes, --shards, --port, --scratch and --kill-node are for a temporary cluster, not a named one");
         return new Target(LoadSettings.of(named.urls(), named.apiKey()).trusting(named.ca().orElse(null)),
@@ -57,7 +59,7 @@ final class TargetOptions {
                 () -> {}, () -> {});
     }
 
-    private Target start(int count) throws IOException, InterruptedException {
+    private Target start(int count, boolean stripe) throws IOException, InterruptedException {
         Integer victim = killed;
         if (victim != null) {
             LoadOptions.require(count >= 3, "--kill-node needs at least 3 nodes");
@@ -69,6 +71,7 @@ final class TargetOptions {
         LocalCluster cluster = LocalCluster.create(dir.toAbsolutePath(), count, shards,
                 Objects.requireNonNullElse(port, 0));
         try {
+            if (stripe) StripeStandIn.serve(cluster.root());
             cluster.startAll();
         } catch (IOException | InterruptedException | RuntimeException e) {
             cluster.destroy();

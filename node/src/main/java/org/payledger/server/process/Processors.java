@@ -1,7 +1,6 @@
 package org.payledger.server.process;
 
 import static java.util.Objects.requireNonNullElse;
-import static java.util.Objects.requireNonNullElseGet;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -9,7 +8,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.payledger.server.config.HealingConfig;
 import org.payledger.server.config.NodeConfig;
-import org.payledger.server.config.StripeConfig;
 import org.payledger.server.healing.Healer;
 import org.payledger.server.healing.NativeEventList;
 import org.payledger.server.healing.Remote;
@@ -18,17 +16,19 @@ import org.payledger.server.stripe.Stripe;
 
 /** A node's dealings with processors: Stripe's endpoint, and healing from each event list that has been configured. */
 final class Processors implements AutoCloseable {
-    private final Stripe stripe;
+    private final @Nullable Stripe stripe;
     private final @Nullable Remote remote;
     private final List<Healer> healers = new ArrayList<>();
 
     Processors(NodeConfig config, Healer.Host host, Routes routes) {
-        // Without its own section, the endpoint can be tried out with the cluster's secret.
-        stripe = new Stripe(requireNonNullElseGet(config.stripe(),
-                () -> new StripeConfig(config.webhookSecrets(), null, null, null, null, null)), host.clock());
-        stripe.addTo(routes);
         HealingConfig healing = requireNonNullElse(config.healing(), HealingConfig.DEFAULT);
-        stripe.eventLists(host.ledger()).forEach(list -> healers.add(new Healer(list, healing, host)));
+        stripe = config.stripe() == null ? null : new Stripe(config.stripe(), host.clock(), host.registry());
+        if (stripe == null) {
+            Stripe.addRefusalTo(routes);
+        } else {
+            stripe.addTo(routes);
+            stripe.eventLists(host.ledger()).forEach(list -> healers.add(new Healer(list, healing, host)));
+        }
         remote = healing.url() == null ? null : new Remote(healing.url(), healing.apiKey(), Duration.ZERO);
         if (remote != null) healers.add(new Healer(new NativeEventList(remote), healing, host));
     }
@@ -44,7 +44,7 @@ final class Processors implements AutoCloseable {
     @Override
     public void close() {
         healers.forEach(Healer::close);
-        stripe.close();
+        if (stripe != null) stripe.close();
         if (remote != null) remote.close();
     }
 }

@@ -8,18 +8,17 @@ import org.jspecify.annotations.Nullable;
  * The {@code stripe} section of {@code node.json}.
  *
  * @param webhookSecrets the endpoint's signing secrets; two during a rotation
- * @param url Stripe's API, for healing and for finding the charge of a refund or dispute; never called if absent
+ * @param url Stripe's API, for healing and for what the events leave open
  * @param testMode whether to accept the test events of connected accounts, which Stripe also sends to live endpoints
  * @param ignoreUnnamed whether charges that name no payment are another system's, rather than exceptions
  * @param connectedAccounts the connected accounts that may name a payment by its key alone, and that are healed
  */
-public record StripeConfig(List<String> webhookSecrets, @Nullable URI url, @Nullable String apiKey,
-        @Nullable Boolean testMode, @Nullable Boolean ignoreUnnamed, @Nullable List<String> connectedAccounts) {
+public record StripeConfig(List<String> webhookSecrets, URI url, String apiKey, @Nullable Boolean testMode,
+        @Nullable Boolean ignoreUnnamed, @Nullable List<String> connectedAccounts) {
     public StripeConfig {
         if (!webhookSecrets.stream().allMatch(secret -> secret.matches("whsec_\\S{16,}"))) {
             throw new IllegalArgumentException("webhook_secrets needs the endpoint's secrets, which start whsec_");
         }
-        if ((url == null) != (apiKey == null)) throw new IllegalArgumentException("url and api_key go together");
         HealingConfig.checkAccess(url, apiKey);
     }
 

@@ -47,6 +47,7 @@ class NodeConfigTest {
             "node": 0        | "node": 0, "healing": {"url": "https://a:hush @b"}   | healing.url: missing, null or
             "node": 0        | "node": 0, "healing": {"url": "https://a:1/hush@b"}  | with no user
             "node": 0        | "node": 0, "stripe": {"url": "https://a:hush%@b"}    | stripe.url: missing, null or
+            "node": 0        | "node": 0, "stripe": {"webhook_secrets": [], "url": "https://a"} | stripe.api_key: missing
             "api_key_hash": "ab", | ''                                   | api_key_hash: missing
             "ab"             | null                                      | api_key_hash: missing, null
             127.0.0.1:7400   | 127.0.0.1                                 | http_listen: '127.0.0.1' is not an address

@@ -10,6 +10,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.AccessDeniedException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
@@ -74,6 +75,11 @@ public final class Remote implements AutoCloseable {
         return note(problem, FileNotFoundException.class).map(Throwable::getMessage);
     }
 
+    /** The answer's body, if a request failed with a 403. */
+    public static Optional<String> bodyOf403(Problem problem) {
+        return note(problem, AccessDeniedException.class).map(Throwable::getMessage);
+    }
+
     /** Whether a request failed because its answer took too long, which a smaller one might not. */
     static boolean isTooSlow(Problem problem) {
         return note(problem, TimeoutException.class).isPresent();
@@ -127,6 +133,7 @@ public final class Remote implements AutoCloseable {
         Problem problem = status == 400 || status == 403 || status == 404 || status == 410
                 ? Problem.invalid(detail)
                 : Problem.unavailable(detail);
+        if (status == 403) problem.addSuppressed(new AccessDeniedException(new String(body, UTF_8)));
         if (status == 404) problem.addSuppressed(new FileNotFoundException(new String(body, UTF_8)));
         throw problem;
     }

@@ -84,8 +84,8 @@ final class Adjustments {
         isFirst = refund -> refund.origin().created() == first && !isOfOtherRequest(refund);
         roomForRelease = !sent.isEmpty() && charge.refunded() - charge.rest() >= sum(charge.refunded(), _ -> true);
         // Taking a counted refund back is final and frees its money, so that needs a proof.
-        Predicate<Adjustment> mayBeTakenBack = isFirst.and(refund -> stoodAlone(refund)
-                || notes.takenBack().contains(refund.id()) || (!roomForRelease && fitsByItsSecond(refund)));
+        Predicate<Adjustment> mayBeTakenBack = isFirst
+                .and(refund -> stoodAlone(refund) || notes.takenBack().contains(refund.id()));
         release = refunds.isEmpty()
                 ? ""
                 : refunds.stream()
@@ -145,20 +145,9 @@ final class Adjustments {
         return wouldConfirm.test(one.id()) && !(version6 && one.isDismissal()) && byItself(one) == Verdict.COUNTS;
     }
 
-    /**
-     * What shows that one which {@link #isTakenForRelease} is the release. A running total of no more than the rest shows
-     * that nothing else had been refunded, but another refund may follow within its second.
-     */
+    /** What shows that one which {@link #isTakenForRelease} is the release. */
     Proof proofOf(Adjustment one) {
-        if (natures.get(release) == Nature.RELEASE || stoodAlone(one)) return Proof.CERTAIN;
-        return fitsByItsSecond(one) ? Proof.BY_ITS_SECOND : Proof.NONE;
-    }
-
-    private boolean fitsByItsSecond(Adjustment one) {
-        return !isOfOtherRequest(one)
-                && refunds.stream().anyMatch(seen -> seen.id().equals(one.id()) && seen.request().isEmpty())
-                && notes.totals().stream().anyMatch(total -> !total.isOfTheCapture() && total.amount() == charge.rest()
-                        && total.time() >= one.origin().created());
+        return natures.get(release) == Nature.RELEASE || stoodAlone(one) ? Proof.CERTAIN : Proof.NONE;
     }
 
     boolean isTakenForRelease(Adjustment one) {

@@ -296,15 +296,12 @@ final class ChargeFile {
         return state.failed() ? unsentVoidRefunds().toList() : List.of();
     }
 
-    /** The reports of the refund that is known to have released the uncaptured rest. Only certainty overrules a seller's request. */
+    /** The reports of the refund that is known to have released the uncaptured rest. */
     List<Adjustment> provenRelease() {
         if (entries.isEmpty()) return List.of();
         Adjustments verdicts = adjustments();
-        return all().stream().filter(verdicts::isTakenForRelease).filter(one -> switch (verdicts.proofOf(one)) {
-            case NONE -> false;
-            case BY_ITS_SECOND -> !ofSellers.contains(one.id());
-            case CERTAIN -> true;
-        }).toList();
+        return all().stream().filter(verdicts::isTakenForRelease)
+                .filter(one -> verdicts.proofOf(one) == Release.Proof.CERTAIN).toList();
     }
 
     private Release release(Adjustments verdicts) {

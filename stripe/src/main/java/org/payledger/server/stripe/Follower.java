@@ -70,28 +70,30 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
             if (opened.mayHaveGoneBack() || file.id.isEmpty()) file.settle(Complaints.disproved(file));
             docket().restate(file, subject(file), overtaken);
             settleDoubts(file, naming);
-            if (file.vouched && !event.account().isEmpty() && api.remote() != null)
-                connected.enrol(ledger, event.account());
+            if (file.vouched && !event.account().isEmpty()) connected.enrol(ledger, event.account());
             return agrees && complaints.isEmpty() ? result : Result.EXCEPTION;
         }
         throw Docket.contended();
     }
 
-    /** An event about a refund that has come back only causes a fetch, if Stripe can be asked. Returns whether it was. */
+    /** An event about a refund that has come back only causes a fetch. Returns whether Stripe gave the refund. */
     private boolean noteTurn(ChargeFile file, @Nullable Turn reported) {
         if (reported == null) return false;
         JsonNode refund = file.notes.isInQuestion(reported)
                 ? api.object(Sighting.Kind.REFUND, reported.refund(), file.account).orElse(null)
                 : null;
         if (refund == null) {
-            boolean returns = reported.way() == Turn.Way.RETURNED && file.version6
-                    && event.before().path("status").stringValue("").equals("succeeded");
-            file.notes = returns ? file.notes.withReturn(reported) : file.notes.withReport(reported);
-            return false;
+            file.notes = file.notes.withReport(reported);
+        } else {
+            file.add(Sighting.ofFetched(file.id, List.of(refund), event));
+            file.notes = file.notes.withAnswer(Turn.ofOneThatHadLeft(refund, event));
         }
-        file.add(Sighting.ofFetched(file.id, List.of(refund), event));
-        file.notes = file.notes.withAnswer(Turn.ofOneThatHadLeft(refund, event));
-        return true;
+        // Each return also has a charge.refund.updated, whose time may differ.
+        if (event.is("refund.updated") && reported.way() == Turn.Way.RETURNED
+                && event.before().path("status").stringValue("").equals("succeeded")) {
+            file.notes = file.notes.withReturn(reported);
+        }
+        return refund != null;
     }
 
     /** The refund of a failed charge may have ended a request that is in doubt in the file of the payment's charge. */
@@ -140,7 +142,7 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
         }
         if (file.missingRefunds().arePossible()) recollection.recallRefunds();
         // A release may have no event of its own.
-        boolean lacksRelease = file.state.rest() > 0 && file.adjustments().lacksRelease() && api.remote() != null
+        boolean lacksRelease = file.state.rest() > 0 && file.adjustments().lacksRelease()
                 && (event.is(Envelope.REFUNDED) || recollection.mayHaveRecordedRest());
         if (file.missingRefunds().arePossible() || lacksRelease) {
             api.refunds(file.id, file.account).ifPresent(page -> {

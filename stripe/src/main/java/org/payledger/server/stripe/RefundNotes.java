@@ -25,9 +25,6 @@ import tools.jackson.databind.JsonNode;
 record RefundNotes(List<Total> totals, List<Failure> failures, List<String> takenBack, List<Turn> turns) {
     static final RefundNotes NONE = new RefundNotes(List.of(), List.of(), List.of(), List.of());
 
-    /** One return has two events, whose times may differ a little. */
-    private static final long ONE_RETURN_MICROS = 60_000_000;
-
     /**
      * @param time its event's
      * @param event the name of that event, from cluster version 6. An edit of the charge and its capture announce no refund,
@@ -63,7 +60,7 @@ record RefundNotes(List<Total> totals, List<Failure> failures, List<String> take
      * How a refund stands. For some payment methods, one that had succeeded comes back, and may succeed again.
      *
      * @param time when it was last seen to stand so
-     * @param dated in a file that release 0.5.0 wrote, a time for each return
+     * @param dated the time of each event that announced a return
      * @param seen how often the file has gone to a return
      */
     record Turn(String refund, long time, Way way, List<Long> dated, int seen) {
@@ -121,13 +118,12 @@ record RefundNotes(List<Total> totals, List<Failure> failures, List<String> take
         return with(reported, (known, news) -> Turn.ORDER.compare(known, news) >= 0 ? known : known.followedBy(news));
     }
 
-    /** Takes the very event of a return. If the file has an earlier return, the success between them is late. */
+    /** Counts the very event of a return, since the success before it may be late. */
     RefundNotes withReturn(Turn reported) {
-        return with(reported,
-                (known, news) -> known.way == Turn.Way.RETURNED && news.time - known.time > ONE_RETURN_MICROS
-                        ? known.followedBy(new Turn(news.refund, known.time, Turn.Way.SUCCEEDED, List.of(), 0))
-                        : known)
-                .withReport(reported);
+        return with(reported, (known, news) -> new Turn(known.refund, known.time, known.way,
+                Stream.concat(known.dated.stream(), Stream.of(news.time)).distinct().limit(ChargeFile.MAX_ENTRIES)
+                        .toList(),
+                known.seen));
     }
 
     private RefundNotes with(Turn turn, BinaryOperator<Turn> join) {

@@ -1,5 +1,7 @@
 package org.payledger.server.stripe;
 
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
@@ -8,7 +10,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import org.payledger.server.config.StripeConfig;
 import org.payledger.server.healing.EventList;
 import org.payledger.server.healing.Remote;
@@ -26,28 +27,42 @@ public final class Stripe implements AutoCloseable {
     /** Follows the id of a refund that counts again, after it was taken for a release and reported as failed. */
     public static final String AGAIN = ".recounted";
 
+    private static final String PATH = "/v1/notifications/stripe";
     /** Stripe allows 25 requests a second to each endpoint, and as many in all to a sandbox. */
     private static final Duration SPACING = Duration.ofMillis(50);
     /** An event makes four calls in turn, and may first wait for another of its charge. A payment makes one or two. */
     private static final int LENGTHS = 4;
 
     private final StripeSignature signature;
-    private final @Nullable Remote api;
+    private final Remote api;
     private final StripeEvents events;
     private final ConnectedAccounts connected;
 
-    public Stripe(StripeConfig config, InstantSource clock) {
+    public Stripe(StripeConfig config, InstantSource clock, MeterRegistry registry) {
+        this(config, clock, registry, SPACING);
+    }
+
+    Stripe(StripeConfig config, InstantSource clock, MeterRegistry registry, Duration spacing) {
         signature = new StripeSignature(config.webhookSecrets(), clock);
-        api = config.url() == null ? null : new Remote(config.url(), config.apiKey(), SPACING);
+        api = new Remote(config.url(), config.apiKey(), spacing);
         // No event can name an account of another form.
         connected = new ConnectedAccounts(Objects.requireNonNullElse(config.connectedAccounts(), List.<String>of())
                 .stream().filter(account -> account.matches("\\w{1,255}")).collect(Collectors.toSet()), clock);
-        events = new StripeEvents(new StripeApi(api), config, connected, clock);
+        Counter forbidden = Counter.builder("payledger.stripe.forbidden")
+                .description("Look-ups that Stripe's API key had no permission for").register(registry);
+        events = new StripeEvents(new StripeApi(api, forbidden), config, connected, clock);
+    }
+
+    /** For a node with no {@code stripe} section. Stripe sends each event again, so none is lost while that is added. */
+    public static void addRefusalTo(Routes routes) {
+        routes.postLarge(PATH, Permission.PUBLIC, _ -> {
+            throw Problem.unavailable("add a stripe section with webhook_secrets, url and api_key to node.json");
+        });
     }
 
     /** An event that became an exception is acknowledged too: Stripe disables an endpoint that keeps refusing. */
     public void addTo(Routes routes) {
-        routes.postLarge("/v1/notifications/stripe", Permission.PUBLIC, request -> {
+        routes.postLarge(PATH, Permission.PUBLIC, request -> {
             byte[] body = request.body();
             signature.verify(request.header(Header.STRIPE_SIGNATURE), body);
             JsonNode event = StripeApi.parse(body);
@@ -68,15 +83,14 @@ public final class Stripe implements AutoCloseable {
                 .thenCompose(_ -> CompletableFuture.failedFuture(problem));
     }
 
-    /** The platform's event list and then that of its connected accounts, if the API is configured. */
+    /** The platform's event list and then that of its connected accounts. */
     public List<EventList> eventLists(BackgroundGateway ledger) {
-        if (api == null) return List.of();
         return List.of(new StripeEventList(api, events, ledger),
                 new ConnectedEventList(api, events, ledger, connected));
     }
 
     @Override
     public void close() {
-        if (api != null) api.close();
+        api.close();
     }
 }

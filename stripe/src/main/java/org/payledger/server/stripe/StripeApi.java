@@ -2,9 +2,9 @@ package org.payledger.server.stripe;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.micrometer.core.instrument.Counter;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
-import org.jspecify.annotations.Nullable;
 import org.payledger.server.healing.Remote;
 import org.payledger.server.http.Json;
 import org.payledger.server.http.Problem;
@@ -13,10 +13,12 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
 
 /**
- * Look-ups at Stripe. Each blocks, and is empty if the API is not configured or will never give the object. A failure
- * that may pass is thrown as a retryable {@link Problem}.
+ * Look-ups at Stripe. Each blocks, and is empty if Stripe will never give the object. A failure that may pass, or that the
+ * operator can mend, is thrown as a retryable {@link Problem}.
+ *
+ * @param forbidden counts the look-ups that the key had no permission for
  */
-record StripeApi(@Nullable Remote remote) {
+record StripeApi(Remote remote, Counter forbidden) {
     static final String NOT_JSON = "the body is not valid JSON";
 
     Optional<JsonNode> object(Sighting.Kind kind, String id, String account) {
@@ -39,16 +41,26 @@ record StripeApi(@Nullable Remote remote) {
     }
 
     private Optional<JsonNode> get(String prefix, String id, String suffix, String account, Runnable missing) {
-        if (remote == null || !id.matches("\\w+")) return Optional.empty();
+        if (!id.matches("\\w+")) return Optional.empty();
         try {
             return Optional.of(read(remote.get(prefix + id + suffix, headers(account)).join().body()));
         } catch (CompletionException e) {
             Problem problem = Problem.of(e);
             if (problem.retryable()) throw problem;
-            Remote.bodyOf404(problem).map(body -> parse(body.getBytes(UTF_8)).at("/error/code").stringValue(""))
-                    .filter("resource_missing"::equals).ifPresent(_ -> missing.run());
+            // No key can read an account that has been disconnected.
+            if (Remote.bodyOf403(problem).map(StripeApi::errorCode)
+                    .filter(code -> account.isEmpty() || !code.equals("account_invalid")).isPresent()) {
+                forbidden.increment();
+                throw Problem.unavailable("Stripe's api_key has no permission to read " + prefix + id);
+            }
+            Remote.bodyOf404(problem).map(StripeApi::errorCode).filter("resource_missing"::equals)
+                    .ifPresent(_ -> missing.run());
             return Optional.empty();
         }
+    }
+
+    private static String errorCode(String body) {
+        return parse(body.getBytes(UTF_8)).at("/error/code").stringValue("");
     }
 
     /** What makes a request one for a connected account. */

@@ -136,10 +136,9 @@ class StripeCapturesTest extends StripeScript {
         assertThat(rig.node.get("/v1/payments/" + id).json().path("refunds")).isEmpty();
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aPartialReleaseThatWasRecordedAsARefundIsTakenOnce(boolean withApi) throws IOException {
-        Sale sale = cardSale(withApi).authorize().captureWithOldSdk(6000);
+    @Test
+    void aPartialReleaseThatWasRecordedAsARefundIsTakenOnce() throws IOException {
+        Sale sale = cardSale(true).authorize().captureWithOldSdk(6000);
         assertThat(record("rest", 4000, sale.lastRefund.getId())).isEqualTo(201);
         rig.push();
         expectCard("succeeded", 6000);
@@ -149,7 +148,7 @@ class StripeCapturesTest extends StripeScript {
     @CsvSource({"V0_6, true", "V0_6, false", "V0_7, true", "V0_7, false"})
     void aRequestWithNoIdThatMayBeTheReleaseCountsAndIsListedUntilStripeTells(RuleVersion version, boolean isRelease)
             throws IOException {
-        Sale sale = cardSale(false, version).authorize().captureWithOldSdk(6000);
+        Sale sale = cardSale(true, version).authorize().captureWithOldSdk(6000);
         assertThat(record("rest", 4000, "")).isEqualTo(201);
         rig.push();
         expectCard("succeeded", 2000, "contradiction");
@@ -162,10 +161,10 @@ class StripeCapturesTest extends StripeScript {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
-    void aPartialReleaseCannotBeRecordedAfterwardsButARefundOfItsAmountCan(boolean withApi, boolean withId)
+    @ValueSource(booleans = {true, false})
+    void aPartialReleaseCannotBeRecordedAfterwardsButARefundOfItsAmountCan(boolean withId)
             throws IOException {
-        Sale sale = cardSale(withApi).authorize().captureWithOldSdk(6000);
+        Sale sale = cardSale(true).authorize().captureWithOldSdk(6000);
         rig.push();
         assertThat(record("rest", 4000, withId ? sale.lastRefund.getId() : "")).isEqualTo(422);
         expectCard("succeeded", 6000);
@@ -179,7 +178,7 @@ class StripeCapturesTest extends StripeScript {
     @ValueSource(booleans = {true, false})
     void aRequestForTheRestOfACaptureFromBeforeTheUpgradeIsListedUntilAnEventDecides(boolean isRelease)
             throws IOException, InterruptedException {
-        Sale sale = cardSale(false, RuleVersion.V0_6).authorize().captureWithOldSdk(6000);
+        Sale sale = cardSale(true, RuleVersion.V0_6).authorize().captureWithOldSdk(6000);
         List<Event> old = rig.account.take();
         rig.send(old);
         rig.finalizeUpgrade();
@@ -190,10 +189,10 @@ class StripeCapturesTest extends StripeScript {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
-    void aTrueRefundOfTheRestFromBeforeTheUpgradeIsNotListed(boolean withApi, boolean hasRelease)
+    @ValueSource(booleans = {true, false})
+    void aTrueRefundOfTheRestFromBeforeTheUpgradeIsNotListed(boolean hasRelease)
             throws IOException, InterruptedException {
-        Sale sale = cardSale(withApi, RuleVersion.V0_6).authorize();
+        Sale sale = cardSale(true, RuleVersion.V0_6).authorize();
         (hasRelease ? sale.captureWithOldSdk(6000) : sale.capture(6000)).refund(4000);
         rig.push();
         finalizeAndWalk(sale.lastRefund);
@@ -229,7 +228,7 @@ class StripeCapturesTest extends StripeScript {
 
     @Test
     void aRecordedRefundThatOvertakesAReleaseOfItsAmountDoesNotFail() throws IOException {
-        Sale sale = cardSale(false).authorize().captureWithOldSdk(6000);
+        Sale sale = cardSale(true).authorize().captureWithOldSdk(6000);
         List<Event> first = rig.account.take();
         rig.send(first.stream().filter(event -> !event.getType().equals("refund.created")).toList());
         String refund = sale.refund(4000).getId();
@@ -245,7 +244,7 @@ class StripeCapturesTest extends StripeScript {
 
     @Test
     void aReleaseThatIsLabelledLaterStaysARelease() throws IOException {
-        Sale sale = cardSale(false).authorize().captureWithOldSdk(6000);
+        Sale sale = cardSale(true).authorize().captureWithOldSdk(6000);
         record("rest", 4000, "own");
         pushAs("req_capture", "charge.captured");
         sale.label(sale.lastRefund, "own");
@@ -269,10 +268,10 @@ class StripeCapturesTest extends StripeScript {
     }
 
     @ParameterizedTest
-    @CsvSource({"false, true", "true, false"})
-    void aReleaseThatIsGivenItsPaymentsLabelStaysOneAtItsNextEvent(boolean withApi, boolean inOrder)
+    @ValueSource(booleans = {true, false})
+    void aReleaseThatIsGivenItsPaymentsLabelStaysOneAtItsNextEvent(boolean inOrder)
             throws IOException {
-        Sale sale = cardSale(withApi).authorize().captureWithOldSdk(6000);
+        Sale sale = cardSale(true).authorize().captureWithOldSdk(6000);
         sale.lastRefund.setMetadata(Map.of("payledger_key", CARD));
         rig.account.emit("refund.updated", sale.lastRefund);
         rig.send(inOrder ? rig.account.take() : rig.account.take().reversed());

@@ -320,7 +320,7 @@ class StripeDisputesTest extends StripeScript {
     void aDisputeThatChangesThriceInOneSecondAcrossTheUpgradeCostsItsLastAmount(boolean withApi)
             throws IOException, InterruptedException {
         restartBeforeFinalizing();
-        if (!withApi) rig.answers = _ -> "403";
+        if (!withApi) rig.answers = _ -> "404";
         List<Event> events = tell(
                 "3000 needs_response, 2000 under_review -2000, 3000 lost -1000, 2000 needs_response 1000", 0);
         events.forEach(event -> event.setCreated(rig.account.second));

@@ -211,9 +211,7 @@ class StripeEarlyChargesTest extends StripeScript {
     }
 
     @Test
-    @KnownIssue(symptom = "succeeded 500.*pending 500")
-    void twoEditsOfOneSecondThatUndoEachOtherMayComeInReverse() throws IOException {
-        restart(false, false);
+    void twoEditsOfOneSecondThatUndoEachOtherMayComeInReverse() {
         Sale sale = rig.sale(LATE, 500).pay();
         rig.push();
         sale.relabel(Map.of("payledger_key", "wrong"));

@@ -131,7 +131,7 @@ class StripeHealingTest {
     void aThinEventThatCouldNotBeFetchedIsListedUntilItsFullOneIsHealed() {
         String refund = rig.sale("k", 10_000).pay().refund(300).getId();
         Instant made = Instant.ofEpochSecond(rig.account.second);
-        rig.answers = _ -> "403";
+        rig.answers = _ -> "404";
         assertThat(rig.thin("refund.created", refund, made)).isEqualTo("200 exception");
         assertThat(rig.thin("refund.updated", refund, made)).isEqualTo("200 exception");
         rig.answers = rig.account::answer;
@@ -372,7 +372,7 @@ class StripeHealingTest {
     /** Reads one window of the connected accounts, as the thorough pass would. */
     private void readOnANewNode(long from, long to, String... listed) {
         try (var stripe = new Stripe(new StripeConfig(List.of(StripeRig.SECRET), rig.api.url(), FakeProcessor.API_KEY,
-                null, null, List.of(listed)), clock())) {
+                null, null, List.of(listed)), clock(), rig.registry)) {
             EventList list = stripe.eventLists(rig.background).getLast();
             String cursor = null;
             do {

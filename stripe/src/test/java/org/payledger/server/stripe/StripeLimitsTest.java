@@ -14,9 +14,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.payledger.testkit.KnownIssue;
 
-/** Where the events leave a doubt that the adapter cannot settle by itself. It has no API key here. */
+/** Where the events leave a doubt that only a look-up settles. Unless a test says otherwise, Stripe finds nothing. */
 class StripeLimitsTest extends StripeScript {
     StripeLimitsTest(@TempDir Path dir) throws IOException {
         super(dir);
@@ -72,6 +71,7 @@ class StripeLimitsTest extends StripeScript {
         if (!isRelease) sale.refund(3_000);
         List<Event> totals = pushAllBut("charge.refunded");
         expect("succeeded 7000", "unmatched");
+        rig.answers = rig.account::answer;
         rig.send(late);
         rig.send(totals);
         expect(isRelease ? "succeeded 7000" : "succeeded 4000");
@@ -91,8 +91,8 @@ class StripeLimitsTest extends StripeScript {
 
     /** The events so far are exactly those of a capture with no refund, after which no more need come. */
     @Test
-    @KnownIssue(symptom = "succeeded 7000")
     void aRefundInTheSecondOfTheCaptureCountsBeforeItsTotalAndTheReleaseHaveCome() {
+        rig.answers = rig.account::answer;
         Sale sale = sale().authorize().captureWithOldSdk(7_000);
         pushOnly("charge.captured", "charge.refunded");
         rig.account.second--;
@@ -108,8 +108,8 @@ class StripeLimitsTest extends StripeScript {
     }
 
     @Test
-    @KnownIssue(symptom = "has come back")
     void aSuccessInTheSecondOfAReturnEndsIt() {
+        rig.answers = rig.account::answer;
         Sale sale = sale().pay();
         comeBack(sale.refund(3_000));
         rig.account.second--;
@@ -134,8 +134,8 @@ class StripeLimitsTest extends StripeScript {
     }
 
     @Test
-    @KnownIssue(symptom = "the second return")
     void aSecondReturnWithinAMinuteIsListedToo() {
+        rig.answers = rig.account::answer;
         expectASecondReturnAfter(0);
     }
 
@@ -152,8 +152,8 @@ class StripeLimitsTest extends StripeScript {
     }
 
     @Test
-    @KnownIssue(symptom = "succeeded 6500")
     void aRefundThatAFullFileCannotKeepIsAppliedWithItsCapture() {
+        rig.answers = rig.account::answer;
         Sale sale = sale().authorize().capture(7_000);
         List<Event> capture = rig.account.take();
         rig.send(List.of(capture.getLast()));

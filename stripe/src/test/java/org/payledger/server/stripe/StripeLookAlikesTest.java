@@ -13,7 +13,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.server.stripe.Adjustment.Nature;
-import org.payledger.testkit.KnownIssue;
 
 /** Without an API key, a refund of the uncaptured amount looks like that amount's release. */
 class StripeLookAlikesTest extends StripeScript {
@@ -46,6 +45,7 @@ class StripeLookAlikesTest extends StripeScript {
 
     @Test
     void aSellersRefundInTheSecondOfTheCaptureStaysThatSellers() {
+        rig.answers = rig.account::answer;
         Sale sale = partlyCapturedCart();
         List<Event> late = pushAllBut("refund.created");
         rig.account.second--;
@@ -64,6 +64,7 @@ class StripeLookAlikesTest extends StripeScript {
         sale.finish(refund, true);
         List<Event> own = pushAllBut("refund.created");
         assertThat(record(refund.getId(), OF_A)).isEqualTo(503);
+        rig.answers = rig.account::answer;
         rig.send(late);
         rig.send(own);
         assertThat(record(refund.getId(), OF_A)).isEqualTo(201);
@@ -71,8 +72,8 @@ class StripeLookAlikesTest extends StripeScript {
     }
 
     @Test
-    @KnownIssue(symptom = "the request.*503")
     void aSellersRefundThatNothingTellsFromTheReleaseCanBeRecordedLast() {
+        rig.answers = rig.account::answer;
         Sale sale = partlyCapturedCart();
         List<Event> late = pushAllBut("refund.created");
         rig.account.second--;
@@ -111,6 +112,7 @@ class StripeLookAlikesTest extends StripeScript {
         List<Event> late = pushAllBut("charge.refunded");
         assertThat(record(release, "")).isEqualTo(503);
         expect("succeeded 7000", "unmatched");
+        rig.answers = rig.account::answer;
         rig.send(late);
         assertThat(record(release, "")).isEqualTo(422);
         expect("succeeded 7000");
@@ -122,6 +124,7 @@ class StripeLookAlikesTest extends StripeScript {
         sale.label(sale.lastRefund, "own");
         List<Event> late = pushAllBut("refund.created");
         assertThat(record("own", "")).isEqualTo(503);
+        rig.answers = rig.account::answer;
         rig.send(late);
         assertThat(record("own", "")).isEqualTo(422);
         expect("succeeded 7000");
@@ -134,6 +137,7 @@ class StripeLookAlikesTest extends StripeScript {
         String refund = sale.refund(3_000).getId();
         rig.push();
         assertThat(record(refund, "")).isEqualTo(503);
+        rig.answers = rig.account::answer;
         rig.send(late);
         assertThat(record(refund, "")).isEqualTo(201);
         expect("succeeded 4000");
@@ -154,6 +158,7 @@ class StripeLookAlikesTest extends StripeScript {
         rig.send(update);
         expect("succeeded 4000");
 
+        rig.answers = rig.account::answer;
         if (byAnEdit) sale.relabel(sale.charge.getMetadata());
         rig.send(byAnEdit ? rig.account.take() : first);
         rig.send(update);
@@ -168,6 +173,7 @@ class StripeLookAlikesTest extends StripeScript {
         List<Event> late = pushAllBut("refund.created");
         if (!withApi) {
             expect("succeeded 4000", "contradiction");
+            rig.answers = rig.account::answer;
             rig.send(late);
         }
         expect("succeeded 7000");
@@ -182,6 +188,7 @@ class StripeLookAlikesTest extends StripeScript {
         assertThat(record(release, "")).isEqualTo(withApi ? 422 : 201);
         if (!withApi) {
             assertThat(rig.exceptionKinds()).containsExactly("contradiction");
+            rig.answers = rig.account::answer;
             rig.send(late);
         }
         expect("succeeded 7000");
@@ -198,8 +205,8 @@ class StripeLookAlikesTest extends StripeScript {
     }
 
     @Test
-    @KnownIssue(symptom = "succeeded 4000")
     void aRecordedReleaseCountsOnceBeforeItsEventHasCome() {
+        rig.answers = rig.account::answer;
         record(sale().authorize().captureWithOldSdk(7_000).lastRefund.getId(), "");
         pushAllBut("refund.created");
         assertThat(rig.state("k")).isEqualTo("succeeded 7000");

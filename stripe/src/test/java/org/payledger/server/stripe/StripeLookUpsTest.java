@@ -73,7 +73,7 @@ class StripeLookUpsTest extends StripeScript {
         rig.push();
         String first = sale.refund(300).getId();
         String second = sale.refund(500).getId();
-        rig.answers = _ -> "403";
+        rig.answers = _ -> "404";
         assertThat(Stream.of(first, second).map(refund -> rig.thin("refund.created", refund)))
                 .containsOnly("200 exception");
         rig.answers = rig.account::answer;
@@ -106,7 +106,7 @@ class StripeLookUpsTest extends StripeScript {
     }
 
     @ParameterizedTest
-    @CsvSource({"404, 200 exception", "403, 200 exception", "401, 503 unavailable", "429, 503 unavailable",
+    @CsvSource({"404, 200 exception", "403, 503 unavailable", "401, 503 unavailable", "429, 503 unavailable",
             "500, 503 unavailable", "<html>, 503 unavailable"})
     void aLookUpThatCannotSucceedIsAnExceptionUntilTheChargeIsHeardOf(String stripes, String ours) {
         Sale sale = sale().pay();
@@ -118,5 +118,29 @@ class StripeLookUpsTest extends StripeScript {
         expect("pending 10000", "unmatched");
         rig.send(late);
         expect("succeeded 9700");
+    }
+
+    @Test
+    void anEventWaitsWithAnAlertUntilTheKeyMayReadWhatItNeeds() {
+        Sale sale = sale().pay();
+        rig.account.take();
+        sale.refund(300);
+        var events = rig.account.take().stream().filter(event -> event.getType().equals("refund.created")).toList();
+        rig.answers = _ -> "403";
+        assertThat(rig.send(events)).containsExactly("503 unavailable");
+        assertThat(rig.registry.counter("payledger.stripe.forbidden").count()).isEqualTo(1);
+        rig.answers = rig.account::answer;
+        rig.send(events);
+        expect("succeeded 9700");
+    }
+
+    @Test
+    void anEventOfADisconnectedAccountIsListed() {
+        rig.account.connected = StripeRig.LISTED_ACCOUNT;
+        Sale sale = sale().pay();
+        rig.account.take();
+        sale.refund(300);
+        rig.answers = _ -> "403 {\"error\":{\"code\":\"account_invalid\"}}";
+        assertThat(pushOnly("refund.created")).containsExactly("200 exception");
     }
 }

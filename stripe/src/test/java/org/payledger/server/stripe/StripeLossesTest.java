@@ -139,6 +139,7 @@ class StripeLossesTest extends StripeScript {
 
         rig.replaceFile(sale, ChargeFile.Stored.EMPTY);
         rig.force(StripeRig.shardOf(sale));
+        rig.answers = rig.account::answer;
         rig.send(events);
         expect("succeeded 6000");
     }

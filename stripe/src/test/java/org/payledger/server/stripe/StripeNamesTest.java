@@ -100,7 +100,7 @@ class StripeNamesTest extends StripeScript {
     void aChargeThatWasFiledUnderTheContextIsStillOneCharge(RuleVersion version) throws IOException {
         restart(true, false, version);
         rig.account.context = OWN;
-        rig.answers = _ -> "403";
+        rig.answers = _ -> "404";
         Sale sale = sale().pay();
         rig.push();
         expect("pending 10000", "unmatched");

@@ -25,19 +25,19 @@ class StripeOrdersTest {
 
     @ParameterizedTest
     @CsvSource({"false, 40, false", "true, 8, false", "false, 80, true", "true, 8, true"})
-    void everyOrderEndsAlikeAndNoPayoutTakesWhatWasNotCaptured(boolean withApi, int stories, boolean twisted,
+    void everyOrderEndsAlikeAndNoPayoutTakesWhatWasNotCaptured(boolean negativeSeeds, int stories, boolean twisted,
             @TempDir Path dir)
             throws IOException {
         Set<Twist> twists = twisted ? EnumSet.allOf(Twist.class) : Set.of();
-        try (var rig = withDecoy(new StripeRig(dir, withApi, false))) {
+        try (var rig = withDecoy(new StripeRig(dir, true, false))) {
             for (int seed = 0; seed < stories * FACTOR; seed++)
-                tell(rig, seed, twists, withApi);
+                tell(rig, seed, twists, negativeSeeds);
         }
     }
 
     @Test
     void soDoesEveryOrderOfRefundsThatLookLikeTheRelease(@TempDir Path dir) throws IOException {
-        try (var rig = withDecoy(new StripeRig(dir, false, false))) {
+        try (var rig = withDecoy(new StripeRig(dir, true, false))) {
             for (int seed = 0; seed < 60 * FACTOR; seed++)
                 tell(rig, seed, CardStory.CONFUSING, false);
         }
@@ -51,13 +51,13 @@ class StripeOrdersTest {
         return rig;
     }
 
-    static void tell(StripeRig rig, int seed, Set<Twist> twists, boolean withApi) {
+    static void tell(StripeRig rig, int seed, Set<Twist> twists, boolean negativeSeeds) {
         var orders = new SplittableRandom(seed).split();
         List<List<Object>> ends = new ArrayList<>();
         List<CardStory> tellings = new ArrayList<>();
         for (int order = 0; order < ORDERS; order++) {
-            tellings.add(new CardStory(rig, withApi ? ~seed : seed, "story-" + seed + "-" + order, twists));
-            ends.add(tellings.getLast().play(orders, withApi));
+            tellings.add(new CardStory(rig, negativeSeeds ? ~seed : seed, "story-" + seed + "-" + order, twists));
+            ends.add(tellings.getLast().play(orders, true));
             assertThat(ends.getLast()).as("%s and %s", tellings.getLast(), tellings.getFirst())
                     .isEqualTo(ends.getFirst());
         }

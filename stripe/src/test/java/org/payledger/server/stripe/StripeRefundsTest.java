@@ -188,7 +188,7 @@ class StripeRefundsTest extends StripeScript {
 
     @Test
     void aRefundThatWasTakenBackAsAReleaseCountsAgainOnceTheReleaseComes() throws IOException {
-        restart(false, false);
+        restart(true, false);
         Sale sale = sale().authorize().captureWithOldSdk(7_000);
         Map<Boolean, List<Event>> late = rig.account.take().stream()
                 .collect(Collectors.partitioningBy(event -> event.getType().equals("refund.created")));
@@ -208,10 +208,10 @@ class StripeRefundsTest extends StripeScript {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, 8000, 6000", "false, 8000, 6000", "true, 7000, 5000", "false, 7000, 5000"})
-    void whatAnAuthorisationWasLoweredByIsNoRestOfItsCapture(boolean withApi, long captured, long kept)
+    @CsvSource({"8000, 6000", "7000, 5000"})
+    void whatAnAuthorisationWasLoweredByIsNoRestOfItsCapture(long captured, long kept)
             throws IOException {
-        restart(withApi, false);
+        restart(true, false);
         Sale sale = sale().authorize();
         sale.intent.setAmount(8_000L);
         sale.charge.setAmount(8_000L);

@@ -108,7 +108,7 @@ class StripeReturnsTest extends StripeScript {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void returnsWhoseSuccessNoFetchHasShownAreOneException(boolean closed) {
+    void returnsWhoseSuccessNoFetchHasShownAreEachListed(boolean closed) {
         var refund = sale().pay().refund(3_000);
         rig.push();
         for (int turn = 0; turn < 3; turn++) {
@@ -122,7 +122,7 @@ class StripeReturnsTest extends StripeScript {
             rig.send(turn == 1 ? events.reversed() : events);
             if (closed && turn == 0) closeFirstException();
             assertThat(rig.state("k")).isEqualTo("succeeded 7000");
-            assertThat(rig.exceptionKinds()).isEqualTo(closed ? List.of() : List.of("unfollowed"));
+            assertThat(rig.exceptionKinds()).isEqualTo(closed && turn == 0 ? List.of() : List.of("unfollowed"));
         }
     }
 
@@ -212,7 +212,7 @@ class StripeReturnsTest extends StripeScript {
         var json = StripeApi.read(returned.toJson().getBytes(UTF_8));
         try (var stripe = new FakeProcessor(rig.account::answer);
                 var remote = new Remote(stripe.url(), FakeProcessor.API_KEY, Duration.ofMillis(1))) {
-            var other = new Follower(rig.background, new ChargeFiles(), new StripeApi(remote), false,
+            var other = new Follower(rig.background, new ChargeFiles(), new StripeApi(remote, rig.registry.counter("forbidden")), false,
                     new ConnectedAccounts(Set.of(), InstantSource.system()), Envelope.of(json));
             answerOnce(() -> {
                 other.follow(Sighting.of(Sighting.Kind.REFUND, json.at("/data/object"), other.event()));

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stripe.model.Event;
 import com.stripe.net.Webhook;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.channel.DefaultEventLoop;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.QueryStringDecoder;
@@ -49,11 +51,13 @@ final class StripeRig implements AutoCloseable {
     private final EventLoop loop = new DefaultEventLoop();
     final BackgroundGateway background = new BackgroundGateway(ledger.gateway(loop), loop);
     final StripeAccount account = new StripeAccount();
+    final MeterRegistry registry = new SimpleMeterRegistry();
     final FakeProcessor api;
     final Stripe stripe;
     final TestNode node;
     volatile Function<QueryStringDecoder, String> answers = account::answer;
 
+    /** @param withApi false if Stripe finds none of the objects, as for an account that has been disconnected */
     StripeRig(Path dir, boolean withApi, boolean ignoreUnnamed) throws IOException {
         this(dir, withApi, ignoreUnnamed, RuleVersion.LATEST);
     }
@@ -61,9 +65,10 @@ final class StripeRig implements AutoCloseable {
     StripeRig(Path dir, boolean withApi, boolean ignoreUnnamed, RuleVersion first) throws IOException {
         ledger.follow(first);
         api = new FakeProcessor(query -> answers.apply(query));
-        stripe = new Stripe(new StripeConfig(List.of(SECRET, OLD_SECRET), withApi ? api.url() : null,
-                withApi ? FakeProcessor.API_KEY : null, null, ignoreUnnamed, List.of(FORMER_ACCOUNT, LISTED_ACCOUNT)),
-                InstantSource.system());
+        if (!withApi) answers = _ -> "404";
+        stripe = new Stripe(new StripeConfig(List.of(SECRET, OLD_SECRET), api.url(), FakeProcessor.API_KEY, null,
+                ignoreUnnamed, List.of(FORMER_ACCOUNT, LISTED_ACCOUNT)), InstantSource.system(), registry,
+                Duration.ZERO);
         var routes = new Routes();
         stripe.addTo(routes);
         node = new TestNode(ledger, dir, routes);

@@ -139,12 +139,12 @@ class StripeStoriesTest {
 
     @ParameterizedTest
     @CsvSource({"false, 120, false", "true, 15, false", "false, 60, true", "true, 10, true"})
-    void theMerchantHoldsWhatStripeMoved(boolean withApi, int stories, boolean labels, @TempDir Path dir)
+    void theMerchantHoldsWhatStripeMoved(boolean negativeSeeds, int stories, boolean labels, @TempDir Path dir)
             throws IOException {
-        try (var rig = new StripeRig(dir, withApi, false)) {
+        try (var rig = new StripeRig(dir, true, false)) {
             rig.pay(ELSEWHERE, 1);
             for (int seed = 0; seed < stories * FACTOR; seed++) {
-                play(rig, "story-" + seed, new SplittableRandom(withApi ? ~seed : seed), labels);
+                play(rig, "story-" + seed, new SplittableRandom(negativeSeeds ? ~seed : seed), labels);
             }
             assertThat(rig.state(ELSEWHERE)).isEqualTo("pending 1");
         }

@@ -160,9 +160,9 @@ class StripeTest extends StripeScript {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
-    void theRestOfAPartialCaptureIsNoRefundButOneOfTheSameAmountIs(boolean withApi, boolean oldSdk) throws IOException {
-        restart(withApi, false);
+    @ValueSource(booleans = {true, false})
+    void theRestOfAPartialCaptureIsNoRefundButOneOfTheSameAmountIs(boolean oldSdk) throws IOException {
+        restart(true, false);
         Sale sale = oldSdk ? sale().authorize().captureWithOldSdk(7_000) : sale().authorize().capture(7_000);
         rig.send(rig.account.take().reversed());
         expect("succeeded 7000");
@@ -174,7 +174,7 @@ class StripeTest extends StripeScript {
 
     @Test
     void aRefundThatWasCountedIsNotTakenForAReleaseThatIsLate() throws IOException {
-        restart(false, false);
+        restart(true, false);
         Sale sale = sale().authorize().captureWithOldSdk(7_000);
         Map<Boolean, List<Event>> late = rig.account.take().stream()
                 .collect(Collectors.partitioningBy(event -> event.getType().equals("refund.created")));

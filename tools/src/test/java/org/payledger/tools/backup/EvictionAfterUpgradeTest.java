@@ -2,6 +2,7 @@ package org.payledger.tools.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.payledger.tools.cluster.StripeStandIn;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -88,6 +89,7 @@ class EvictionAfterUpgradeTest {
         Expected expected = ReleaseArchive.unpack(file, root, Expected.class);
         var cluster = new LocalCluster(root.resolve("cluster"));
         try {
+            StripeStandIn.serve(cluster.root());
             var node = new Node(cluster, EarlierReleasesTest.startOnFreePorts(cluster).getFirst());
             LedgerClient ledger = node.ledger();
             expected.recital.assertReadFrom(ledger);
@@ -100,7 +102,7 @@ class EvictionAfterUpgradeTest {
             expected.recital.assertReadFrom(ledger);
             for (int sale = 0; sale < SALES; sale++) {
                 String id = expected.sales.get(sale).id();
-                // This release kept nothing of a charge. With an API key, the node would look it up.
+                // This release kept nothing of a charge. The stand-in for Stripe does not have it either.
                 if (file.endsWith("0.3.0.zip")) node.chargeAtStripe(sale, labelOf(id));
                 assertThat(ledger.paymentsWithCharge("ch_" + sale)).extracting(Payment::id).containsExactly(id);
                 for (long amount : new long[]{100, 200, 200})
@@ -127,6 +129,7 @@ class EvictionAfterUpgradeTest {
                 "127.0.0.1:" + LocalCluster.freePorts(2)).waitFor()).isZero();
         try (var cluster = new LocalCluster(dir)) {
             EvictedHistoryTest.shortenKeys(cluster);
+            StripeStandIn.serve(dir);
             Process process = launch(launcher, "node", "--dir", cluster.directory(0).root().toString());
             Expected expected;
             try {

@@ -2,6 +2,7 @@ package org.payledger.tools.everyday;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import org.payledger.tools.cluster.StripeStandIn;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -47,6 +48,7 @@ final class SharedCluster implements ParameterResolver {
                 written.directory(0).editConfig(
                         json -> json.putObject("healing").put("url", list));
             }
+            StripeStandIn.serve(dir);
             return TestCluster.start(dir);
         } catch (IOException | InterruptedException e) {
             throw new IllegalStateException(e);

@@ -2,6 +2,7 @@ package org.payledger.tools.reconcile;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.payledger.tools.cluster.StripeStandIn;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -51,6 +52,7 @@ class ExpiredKeysTest {
         new ClusterDirectory(dir.resolve("nodes")).found(ClusterMap.empty(1, rules, SlotMap.even(1), SlotMap.even(1)),
                 List.of(Site.parse("127.0.0.1:" + LocalCluster.freePorts(2))),
                 new ClusterDirectory.Security(false, null), "", null);
+        StripeStandIn.serve(dir.resolve("nodes"));
         cluster = TestCluster.start(dir.resolve("nodes"));
         ledger = cluster.client().build();
         ledger.createAccount(NewAccount.customer("ann", "USD", 100_000)).join().orThrow();

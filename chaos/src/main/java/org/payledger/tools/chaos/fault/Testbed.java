@@ -2,6 +2,7 @@ package org.payledger.tools.chaos.fault;
 
 import static org.payledger.tools.chaos.history.Views.JSON;
 
+import org.payledger.tools.cluster.StripeStandIn;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
@@ -61,6 +62,7 @@ public final class Testbed implements AutoCloseable {
         lastNode = nodes - 1;
         lastPort = port + 2 * nodes - 1;
         cluster = LocalCluster.create(directory, nodes, shards, port);
+        StripeStandIn.serve(directory);
     }
 
     /** Makes rare events common: checkpoints, and so catching up by file transfer, and the retiring of sub-accounts. */

@@ -4,6 +4,7 @@ import static org.payledger.tools.chaos.check.Promise.RESTORE;
 import static org.payledger.tools.chaos.scenario.Stage.PATIENCE;
 import static org.payledger.tools.chaos.scenario.Stage.SHOP;
 
+import org.payledger.tools.cluster.StripeStandIn;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -127,6 +128,7 @@ final class RestoreScript {
         int port = LocalCluster.freePorts(2 * bed.nodes().size());
         stage.commands().run(Stream.concat(Stream.concat(Stream.of("restore", "--dir=" + root), Stream.of(options)),
                 IntStream.range(0, bed.nodes().size()).mapToObj(node -> "127.0.0.1:" + (port + 2 * node))).toList());
+        StripeStandIn.serve(root);
         return new LocalCluster(root);
     }
 
