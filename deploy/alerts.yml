@@ -103,6 +103,13 @@ groups:
           summary: "{{ $value }} exceptions of kind {{ $labels.kind }} are open"
           runbook: docs/operating/runbook.md#exceptions
 
+      - alert: PayledgerStripeKeyForbidden
+        expr: sum(increase(payledger_stripe_forbidden_total[1h])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Stripe's events are refused, since its API key lacks a permission"
+          runbook: docs/using/stripe.md#setting-it-up
+
       - alert: PayledgerHealingBehind
         expr: max(payledger_healing_behind_seconds) > 900
         for: 5m

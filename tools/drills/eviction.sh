@@ -54,6 +54,8 @@ grep -rl retention_micros "$dir/old" | xargs sed -i -E 's/("(window|retention|pe
 for options in "$dir"/old/node-*/jvm.options; do printf '%s\n' -Xms512m -Xmx512m >>"$options"; done
 # Filters and indexes would otherwise grow until the whole machine's memory was short.
 sed -i '1s/{/{"tuning": {"index_memory_mb": 64},/' "$dir"/old/node-*/node.json
+./payledger processor stripe --dir "$dir/old" >"$dir/stripe-api.log" &
+until grep -qs ^ready "$dir/stripe-api.log"; do kill -0 $! && sleep 0.2 || exit 1; done
 for ((node = 0; node < nodes; node++)); do start old $node; done
 await_health old
 key=$(grep -oE 'plk_[0-9a-f]+' "$dir/old/cluster.json" | head -1)

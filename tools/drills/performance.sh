@@ -75,7 +75,8 @@ measure() {
     single-held) hold 70000 10000 ;;
     flat-held) bench "${batched[@]}" --flat-out --warm-up 8 --seconds "${HOLD_SECONDS:-120}" ;;
     cards) if offers --cards; then bench --cards --client --flat-out --warm-up 15 --seconds 15; fi ;;
-    stripe) if offers --stripe; then bench --cards --stripe --client --rate 10000,25000,25000 --warm-up 1 --seconds 12; fi ;;
+    # It starts a cluster of its own, whose nodes ask a stand-in for Stripe.
+    stripe) if offers --stripe; then PAYLEDGER_JAVA_OPTS=$generator ./payledger bench --cards --stripe --client --rate 10000,25000,25000 --warm-up 1 --seconds 12; fi ;;
     names) hold 120000 20000 --client --long-names ;;
     kill)
       bench --rate 25000 --customers 100000 --warm-up 5 --seconds 4 2>&1 | while read -r line; do

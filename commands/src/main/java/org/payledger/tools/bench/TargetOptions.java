@@ -1,6 +1,5 @@
 package org.payledger.tools.bench;
 
-import org.payledger.tools.cluster.StripeStandIn;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,6 +10,7 @@ import org.payledger.tools.cli.ClusterOptions;
 import org.payledger.tools.cli.CommandFailure;
 import org.payledger.tools.cli.Housekeeping;
 import org.payledger.tools.cluster.LocalCluster;
+import org.payledger.tools.cluster.StripeStandIn;
 import org.payledger.tools.load.LoadSettings;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

@@ -88,8 +88,6 @@ final class CardStory {
     private long releasedAt;
     /** The charges of which no event has named the sale. */
     private final Set<String> unplaced = new HashSet<>();
-    /** The largest total in the events so far. */
-    private long captured;
 
     CardStory(StripeRig rig, long seed, String key, Set<Twist> twists) {
         this.rig = rig;
@@ -298,9 +296,6 @@ final class CardStory {
                             && !object.path("captured").asBoolean();
                     if (namesSale && (sold || !isAuthorisation)) unplaced.remove(id);
                     announced.add(id);
-                    captured = Math.max(captured, object.path("amount_received").asLong(0));
-                    if (object.path("status").asString().equals("succeeded"))
-                        captured = Math.max(captured, object.path("amount_captured").asLong(0));
                 });
         steps.addAll(Collections.nCopies(random.nextInt(6) == 0 ? 2 : 1, step));
     }
@@ -312,8 +307,8 @@ final class CardStory {
     }
 
     /** Returns the payment's status, and what each seller has had. */
-    List<Object> play(RandomGenerator order, boolean withApi) {
-        thin = withApi && has(Twist.THIN_EVENTS);
+    List<Object> play(RandomGenerator order) {
+        thin = has(Twist.THIN_EVENTS);
         if (order.nextBoolean()) steps.add(new Step("keys expire", this::isPlaced, rig::expireKeys));
         Collections.shuffle(steps, order);
         while (!steps.isEmpty()) {
@@ -322,7 +317,7 @@ final class CardStory {
             told.add(step.name);
             step.action.run();
             if (!payOut()) continue;
-            long most = withApi ? sale.intent.getAmountReceived() : captured;
+            long most = sale.intent.getAmountReceived();
             assertThat(paidOut.values().stream().mapToLong(Long::longValue).sum()).as("the payouts of %s", this)
                     .isLessThanOrEqualTo(most);
             // A request may move a refund to a seller who has been paid out, and who then owes it.

@@ -57,7 +57,7 @@ class StripeOrdersTest {
         List<CardStory> tellings = new ArrayList<>();
         for (int order = 0; order < ORDERS; order++) {
             tellings.add(new CardStory(rig, negativeSeeds ? ~seed : seed, "story-" + seed + "-" + order, twists));
-            ends.add(tellings.getLast().play(orders, true));
+            ends.add(tellings.getLast().play(orders));
             assertThat(ends.getLast()).as("%s and %s", tellings.getLast(), tellings.getFirst())
                     .isEqualTo(ends.getFirst());
         }

@@ -212,7 +212,8 @@ class StripeReturnsTest extends StripeScript {
         var json = StripeApi.read(returned.toJson().getBytes(UTF_8));
         try (var stripe = new FakeProcessor(rig.account::answer);
                 var remote = new Remote(stripe.url(), FakeProcessor.API_KEY, Duration.ofMillis(1))) {
-            var other = new Follower(rig.background, new ChargeFiles(), new StripeApi(remote, rig.registry.counter("forbidden")), false,
+            var other = new Follower(rig.background, new ChargeFiles(),
+                    new StripeApi(remote, rig.registry.counter("forbidden")), false,
                     new ConnectedAccounts(Set.of(), InstantSource.system()), Envelope.of(json));
             answerOnce(() -> {
                 other.follow(Sighting.of(Sighting.Kind.REFUND, json.at("/data/object"), other.event()));

@@ -2,7 +2,6 @@ package org.payledger.tools.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.payledger.tools.cluster.StripeStandIn;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -28,6 +27,7 @@ import org.payledger.client.model.NewRefund;
 import org.payledger.client.model.Payment;
 import org.payledger.storage.files.Disk;
 import org.payledger.tools.cluster.LocalCluster;
+import org.payledger.tools.cluster.StripeStandIn;
 import org.payledger.tools.cluster.TestCluster;
 
 /**

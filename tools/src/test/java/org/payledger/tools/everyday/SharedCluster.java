@@ -2,7 +2,6 @@ package org.payledger.tools.everyday;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import org.payledger.tools.cluster.StripeStandIn;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -13,6 +12,7 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.ParameterContext;
 import org.junit.jupiter.api.extension.ParameterResolver;
 import org.payledger.tools.cluster.LocalCluster;
+import org.payledger.tools.cluster.StripeStandIn;
 import org.payledger.tools.cluster.TestCluster;
 
 /** Gives tests one running node of three shards, which they share. Each test uses accounts of its own. */

@@ -2,7 +2,6 @@ package org.payledger.tools.reconcile;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.payledger.tools.cluster.StripeStandIn;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,6 +32,7 @@ import org.payledger.testkit.KnownIssue;
 import org.payledger.tools.cluster.ClusterDirectory;
 import org.payledger.tools.cluster.LocalCluster;
 import org.payledger.tools.cluster.Site;
+import org.payledger.tools.cluster.StripeStandIn;
 import org.payledger.tools.cluster.TestCluster;
 
 /** Reports whose rows name keys, on a ledger that forgets a key after three seconds. In a row, # is the key. */

@@ -2,7 +2,6 @@ package org.payledger.tools.chaos.fault;
 
 import static org.payledger.tools.chaos.history.Views.JSON;
 
-import org.payledger.tools.cluster.StripeStandIn;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
@@ -27,6 +26,7 @@ import org.payledger.server.shipping.Archiving;
 import org.payledger.storage.files.Disk;
 import org.payledger.tools.cluster.ClusterCommand;
 import org.payledger.tools.cluster.LocalCluster;
+import org.payledger.tools.cluster.StripeStandIn;
 import picocli.CommandLine;
 import tools.jackson.databind.JsonNode;
 

@@ -4,7 +4,6 @@ import static org.payledger.tools.chaos.check.Promise.RESTORE;
 import static org.payledger.tools.chaos.scenario.Stage.PATIENCE;
 import static org.payledger.tools.chaos.scenario.Stage.SHOP;
 
-import org.payledger.tools.cluster.StripeStandIn;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -34,6 +33,7 @@ import org.payledger.tools.chaos.load.Population;
 import org.payledger.tools.chaos.load.Recorder;
 import org.payledger.tools.chaos.load.Teller;
 import org.payledger.tools.cluster.LocalCluster;
+import org.payledger.tools.cluster.StripeStandIn;
 import org.payledger.tools.load.LoadSettings;
 
 /**
