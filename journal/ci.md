@@ -25,7 +25,7 @@ parallel classes do nothing. The first row mostly waits for real nodes, and the 
 | The optimising JIT, or Maven on JDK 25 | The design review measured these on two cores. The build still took 5 min 47 s, and only two of four simulation classes gained |
 | Install the jars, then run a Maven for each module | Rejected. It writes to the user's local repository, where a stale jar could be tested in place of the new one |
 | Split the longest classes | Not needed yet. `RestorePurposeTest` is the first to split, since `nodes` ends when it does |
-| Build once without the linters, then run the tests in three parts and the linters in a copy of the tree | Chosen |
+| Build once without the linters, then run the tests in parts and the linters in a copy of the tree | Chosen |
 
 ## The choice
 
@@ -49,8 +49,13 @@ Each row is one run. The later ones shared the machine with other builds and tes
 |---|---|---|---|---|---|---|---|
 | 0.7.0, one Maven | Idle | 1,376 s | | | | | |
 | 0.7.0, `./check` | 49 | 448 s | 52 s | 375 s | 395 s | 445 s | 447 s |
+| Work towards 0.8.0 in 16 modules, `./check` | 66 | 897 s | 96 s | 618 s | 583 s | 897 s | 795 s |
 
 A part's figure is when it ended, counted from the start. The gains of the single changes were not measured apart.
+
+The last run had a lower priority than the other work, which wanted most of the cores, and some of its tests and linters
+failed. Its `modules` part was one chain of every test outside `tools`, and `ledger` alone took 271 s of it. So that
+part is now two, `server` and `libraries`. The effect of that has not been measured.
 
 Both runs of 0.7.0 used 107 minutes of CPU. Both ran the same 4,678 tests, compared by class and method, and passed all
 but the 84 that both skipped. Both compiled 2,041 files with the linters, and Spotless checked as many. The processes of
