@@ -5,6 +5,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
+import org.payledger.storage.lsm.work.Workers;
 
 /**
  * The memory that a store no longer writes to and cannot yet free: memtables that wait for their flush, and whatever

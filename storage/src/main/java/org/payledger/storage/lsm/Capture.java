@@ -4,6 +4,9 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.payledger.storage.lsm.summary.SummaryFile;
+import org.payledger.storage.lsm.work.Job;
+import org.payledger.storage.lsm.work.Workers;
 
 /** Lists the trees' runs in a manifest, once the flushes that were asked for before it are done. */
 final class Capture implements Job {

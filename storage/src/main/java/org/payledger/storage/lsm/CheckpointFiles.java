@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.payledger.storage.DamagedStore;
+import org.payledger.storage.lsm.run.Run;
+import org.payledger.storage.lsm.run.RunInfo;
 
 /** Checks copies of a checkpoint's files one at a time, wherever they are. Damage is thrown as {@link DamagedStore}. */
 public final class CheckpointFiles {

@@ -7,6 +7,13 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.store.Slice;
 import org.payledger.storage.DamagedStore;
+import org.payledger.storage.lsm.bytes.Bytes;
+import org.payledger.storage.lsm.bytes.Row;
+import org.payledger.storage.lsm.run.BlockCache;
+import org.payledger.storage.lsm.run.JournalPage;
+import org.payledger.storage.lsm.run.Run;
+import org.payledger.storage.lsm.run.RunInfo;
+import org.payledger.storage.lsm.run.Shape;
 
 /** Reads single records of a checkpoint's journal. It opens only the run that holds them. */
 final class CheckpointJournal {

@@ -11,6 +11,15 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.payledger.storage.DamagedStore;
 import org.payledger.storage.FileCheck;
+import org.payledger.storage.lsm.run.BlockCache;
+import org.payledger.storage.lsm.run.BlockReader;
+import org.payledger.storage.lsm.run.CacheComparison;
+import org.payledger.storage.lsm.run.Medium;
+import org.payledger.storage.lsm.run.Outline;
+import org.payledger.storage.lsm.run.Run;
+import org.payledger.storage.lsm.run.RunFile;
+import org.payledger.storage.lsm.run.RunInfo;
+import org.payledger.storage.lsm.summary.SummaryFile;
 
 /**
  * Checks a store's manifest, the runs that a restart would open, and those in use when the check begins. It holds on to

@@ -2,6 +2,15 @@ package org.payledger.storage.lsm;
 
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
+import org.payledger.storage.lsm.bytes.Bytes;
+import org.payledger.storage.lsm.bytes.Cursor;
+import org.payledger.storage.lsm.memtable.Changes;
+import org.payledger.storage.lsm.memtable.MemtableCursor;
+import org.payledger.storage.lsm.run.Run;
+import org.payledger.storage.lsm.run.Segment;
+import org.payledger.storage.lsm.run.Shape;
+import org.payledger.storage.lsm.work.Job;
+import org.payledger.storage.lsm.work.Workers;
 
 /** Writes out a tree's oldest frozen changes. */
 final class Flush implements Job {

@@ -17,6 +17,24 @@ import org.payledger.ledger.store.Table;
 import org.payledger.storage.DamagedStore;
 import org.payledger.storage.StoreUsage;
 import org.payledger.storage.StoreView;
+import org.payledger.storage.lsm.bytes.Bytes;
+import org.payledger.storage.lsm.bytes.Prefetch;
+import org.payledger.storage.lsm.memtable.Changes;
+import org.payledger.storage.lsm.memtable.KeyList;
+import org.payledger.storage.lsm.memtable.Memtable;
+import org.payledger.storage.lsm.memtable.StagedWrites;
+import org.payledger.storage.lsm.memtable.UndoLog;
+import org.payledger.storage.lsm.run.BlockCache;
+import org.payledger.storage.lsm.run.JournalPage;
+import org.payledger.storage.lsm.run.Probe;
+import org.payledger.storage.lsm.run.Region;
+import org.payledger.storage.lsm.run.Retention;
+import org.payledger.storage.lsm.run.Run;
+import org.payledger.storage.lsm.run.Segment;
+import org.payledger.storage.lsm.run.Shape;
+import org.payledger.storage.lsm.summary.SummaryFile;
+import org.payledger.storage.lsm.work.Upkeep;
+import org.payledger.storage.lsm.work.Workers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -125,11 +143,12 @@ final class Forest {
     }
 
     private Memtable newMemtable(boolean resident, long expectedKeys) {
-        return new Memtable(storage, undo, resident, expectedKeys, unused -> workers.once(() -> {
-            long bytes = unused.frozenBytes;
-            unused.recycle();
-            backlog.freed(bytes);
-        }));
+        return new Memtable(storage.chunks, storage.sorters, undo, resident, expectedKeys,
+                unused -> workers.once(() -> {
+                    long bytes = unused.frozenBytes;
+                    unused.recycle();
+                    backlog.freed(bytes);
+                }));
     }
 
     void put(int tree, byte[] key, int keyLength, byte[] value, int valueOffset, int valueLength) {

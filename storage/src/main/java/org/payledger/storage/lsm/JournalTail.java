@@ -4,6 +4,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.payledger.ledger.store.Slice;
+import org.payledger.storage.lsm.bytes.Bytes;
+import org.payledger.storage.lsm.run.JournalPage;
 
 /** The records after the journal's last full {@linkplain JournalPage page}, end to end. */
 final class JournalTail {

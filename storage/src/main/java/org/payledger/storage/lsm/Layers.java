@@ -3,6 +3,12 @@ package org.payledger.storage.lsm;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
+import org.payledger.storage.lsm.bytes.Counted;
+import org.payledger.storage.lsm.memtable.Changes;
+import org.payledger.storage.lsm.memtable.Memtable;
+import org.payledger.storage.lsm.run.Run;
+import org.payledger.storage.lsm.run.RunInfo;
+import org.payledger.storage.lsm.summary.Summary;
 
 /** Everything in a tree but its active memtable, at one moment, newest first. Keeps all of it alive. Immutable. */
 final class Layers extends Counted {
@@ -53,7 +59,7 @@ final class Layers extends Counted {
 
     /** The last user may be the shard's thread, which must not wait for files to be deleted. */
     @Override
-    void dispose() {
+    protected void dispose() {
         cleaner.execute(() -> parts().forEach(Counted::release));
     }
 }

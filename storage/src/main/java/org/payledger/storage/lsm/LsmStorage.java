@@ -13,6 +13,14 @@ import org.payledger.runtime.Loop;
 import org.payledger.storage.DurableStore;
 import org.payledger.storage.MemoryLimits;
 import org.payledger.storage.Storage;
+import org.payledger.storage.lsm.memtable.ChunkPool;
+import org.payledger.storage.lsm.memtable.KeySort;
+import org.payledger.storage.lsm.run.IndexMemory;
+import org.payledger.storage.lsm.run.PageSums;
+import org.payledger.storage.lsm.run.Run;
+import org.payledger.storage.lsm.run.RunInfo;
+import org.payledger.storage.lsm.run.Shape;
+import org.payledger.storage.lsm.work.Workers;
 
 /** The memory that a node's stores share. */
 public final class LsmStorage implements Storage {
@@ -22,7 +30,7 @@ public final class LsmStorage implements Storage {
     private static final int HISTORY_SHARE = 16;
     /** Resident tables leave one part in so many to the filters and indexes that new requests read. */
     private static final int LEAST_INDEX_SHARE = 4;
-    /** About what a {@link Segment}'s records take in memory. */
+    /** About what a {@code Segment}'s records take in memory. */
     private static final long JOURNAL_CACHE_BYTES = 24 << 20;
     private static final int MIN_CACHED_PAGES = 64;
     private static final long MIN_BLOCK_CACHE_BYTES = 1 << 20;
@@ -33,7 +41,7 @@ public final class LsmStorage implements Storage {
     final AtomicInteger openStores = new AtomicInteger();
     /** How many are under way in all the stores. */
     final AtomicInteger merges = new AtomicInteger();
-    /** See {@link Probe.Placing}. */
+    /** See {@code Probe.Placing}. */
     final long secret;
 
     private final long bufferBytes;

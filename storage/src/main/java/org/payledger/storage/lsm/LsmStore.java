@@ -15,6 +15,13 @@ import org.payledger.storage.DurableStore;
 import org.payledger.storage.FileCheck;
 import org.payledger.storage.StoreUsage;
 import org.payledger.storage.StoreView;
+import org.payledger.storage.lsm.bytes.Bytes;
+import org.payledger.storage.lsm.bytes.Row;
+import org.payledger.storage.lsm.run.BlockCache;
+import org.payledger.storage.lsm.run.Medium;
+import org.payledger.storage.lsm.run.Run;
+import org.payledger.storage.lsm.summary.SummaryFile;
+import org.payledger.storage.lsm.work.Workers;
 
 /** A directory, and the {@link Forest} that now lives in it. */
 final class LsmStore implements DurableStore {

@@ -10,6 +10,9 @@ import org.payledger.ledger.store.Slice;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
 import org.payledger.storage.DamagedStore;
+import org.payledger.storage.lsm.bytes.Row;
+import org.payledger.storage.lsm.run.JournalPage;
+import org.payledger.storage.lsm.run.Shape;
 
 /** Reads all of a store's trees. The store reads through one too, whose fields it keeps up to date. */
 final class LsmView implements StoreReader {

@@ -12,6 +12,9 @@ import org.payledger.storage.DamagedStore;
 import org.payledger.storage.UnknownFormat;
 import org.payledger.storage.files.Disk;
 import org.payledger.storage.files.SealedFile;
+import org.payledger.storage.lsm.run.JournalPage;
+import org.payledger.storage.lsm.run.RunInfo;
+import org.payledger.storage.lsm.run.Shape;
 
 /**
  * A checkpoint. Its format's version also covers the runs that it lists: version 2 added ribbon filters.

@@ -5,6 +5,12 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.payledger.storage.DamagedStore;
+import org.payledger.storage.lsm.bytes.Cursor;
+import org.payledger.storage.lsm.run.Run;
+import org.payledger.storage.lsm.run.Segment;
+import org.payledger.storage.lsm.run.Shape;
+import org.payledger.storage.lsm.work.Job;
+import org.payledger.storage.lsm.work.Workers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,7 +42,7 @@ final class Merge implements Job {
 
     /**
      * @param oldest whether the inputs include the tree's oldest run
-     * @param whole see {@link MergePolicy.Span}
+     * @param whole see {@code MergePolicy.Span}
      * @param firstKey lower ones are left out
      */
     Merge(Tree tree, List<Run> inputs, boolean oldest, boolean whole, byte[] firstKey) {

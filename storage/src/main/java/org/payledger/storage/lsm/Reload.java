@@ -4,6 +4,10 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
+import org.payledger.storage.lsm.run.IndexMemory;
+import org.payledger.storage.lsm.run.Run;
+import org.payledger.storage.lsm.work.Job;
+import org.payledger.storage.lsm.work.Workers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

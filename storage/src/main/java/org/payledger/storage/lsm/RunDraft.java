@@ -4,6 +4,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
+import org.payledger.storage.lsm.bytes.Cursor;
+import org.payledger.storage.lsm.bytes.Row;
+import org.payledger.storage.lsm.run.Run;
+import org.payledger.storage.lsm.run.RunInfo;
+import org.payledger.storage.lsm.run.RunWriter;
+import org.payledger.storage.lsm.run.Segment;
+import org.payledger.storage.lsm.run.Shape;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

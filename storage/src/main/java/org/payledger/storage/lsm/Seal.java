@@ -6,6 +6,16 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.payledger.storage.DamagedStore;
+import org.payledger.storage.lsm.run.Run;
+import org.payledger.storage.lsm.run.Shape;
+import org.payledger.storage.lsm.summary.SealedEntries;
+import org.payledger.storage.lsm.summary.Summary;
+import org.payledger.storage.lsm.summary.SummaryFile;
+import org.payledger.storage.lsm.summary.SummaryPage;
+import org.payledger.storage.lsm.summary.SummaryWriter;
+import org.payledger.storage.lsm.work.Job;
+import org.payledger.storage.lsm.work.Upkeep;
+import org.payledger.storage.lsm.work.Workers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

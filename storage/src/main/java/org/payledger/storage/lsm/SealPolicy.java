@@ -5,7 +5,14 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.payledger.storage.lsm.MergePolicy.Span;
+import org.payledger.storage.lsm.run.IndexMemory;
+import org.payledger.storage.lsm.run.MergePolicy.Span;
+import org.payledger.storage.lsm.run.Retention;
+import org.payledger.storage.lsm.run.Run;
+import org.payledger.storage.lsm.run.Shape;
+import org.payledger.storage.lsm.summary.Summary;
+import org.payledger.storage.lsm.summary.SummaryFile;
+import org.payledger.storage.lsm.summary.SummaryPage;
 
 /**
  * Chooses which of a tree's runs to seal, at one moment. Keys are sealed a 64th at a time, and only while their filters do not

@@ -15,6 +15,16 @@ import java.util.Set;
 import java.util.concurrent.CancellationException;
 import org.payledger.storage.DamagedStore;
 import org.payledger.storage.files.Disk;
+import org.payledger.storage.lsm.run.IndexMemory;
+import org.payledger.storage.lsm.run.Outline;
+import org.payledger.storage.lsm.run.Readers;
+import org.payledger.storage.lsm.run.Run;
+import org.payledger.storage.lsm.run.RunFile;
+import org.payledger.storage.lsm.run.RunInfo;
+import org.payledger.storage.lsm.run.Segment;
+import org.payledger.storage.lsm.run.Shape;
+import org.payledger.storage.lsm.summary.SummaryFile;
+import org.payledger.storage.lsm.work.Workers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Locale;
 import org.payledger.storage.DamagedStore;
 import org.payledger.storage.files.Disk;
+import org.payledger.storage.lsm.run.Shape;
+import org.payledger.storage.lsm.summary.SummaryFile;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -5,6 +5,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.payledger.ledger.store.Keys;
+import org.payledger.storage.lsm.run.Answers;
+import org.payledger.storage.lsm.run.Run;
+import org.payledger.storage.lsm.run.Shape;
+import org.payledger.storage.lsm.summary.Summary;
+import org.payledger.storage.lsm.summary.SummaryFile;
 
 /** Asks the {@link Summary} of some layers about one key after another, for one thread. */
 final class SummaryReader {

@@ -12,7 +12,23 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.storage.DamagedStore;
-import org.payledger.storage.lsm.MergePolicy.Span;
+import org.payledger.storage.lsm.bytes.Bytes;
+import org.payledger.storage.lsm.memtable.Changes;
+import org.payledger.storage.lsm.memtable.ChunkPool;
+import org.payledger.storage.lsm.memtable.Memtable;
+import org.payledger.storage.lsm.run.IndexMemory;
+import org.payledger.storage.lsm.run.MergePolicy;
+import org.payledger.storage.lsm.run.MergePolicy.Span;
+import org.payledger.storage.lsm.run.Probe;
+import org.payledger.storage.lsm.run.Retention;
+import org.payledger.storage.lsm.run.Run;
+import org.payledger.storage.lsm.run.RunInfo;
+import org.payledger.storage.lsm.run.Shape;
+import org.payledger.storage.lsm.summary.Summary;
+import org.payledger.storage.lsm.summary.SummaryFile;
+import org.payledger.storage.lsm.work.Job;
+import org.payledger.storage.lsm.work.Upkeep;
+import org.payledger.storage.lsm.work.Workers;
 
 /** One table's {@link Layers}, which background work changes. Thread-safe; no lock is held during I/O. */
 final class Tree {

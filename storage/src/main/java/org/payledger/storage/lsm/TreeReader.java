@@ -7,6 +7,25 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.store.Keys;
 import org.payledger.ledger.store.StoreReader.RowVisitor;
+import org.payledger.storage.lsm.bytes.Bytes;
+import org.payledger.storage.lsm.bytes.Cursor;
+import org.payledger.storage.lsm.bytes.MergingCursor;
+import org.payledger.storage.lsm.bytes.Prefetch;
+import org.payledger.storage.lsm.bytes.Row;
+import org.payledger.storage.lsm.memtable.Changes;
+import org.payledger.storage.lsm.memtable.Entries;
+import org.payledger.storage.lsm.memtable.ExpectedKeys;
+import org.payledger.storage.lsm.memtable.ExpectedReads;
+import org.payledger.storage.lsm.memtable.KeyList;
+import org.payledger.storage.lsm.memtable.Memtable;
+import org.payledger.storage.lsm.memtable.MemtableCursor;
+import org.payledger.storage.lsm.memtable.UndoLog;
+import org.payledger.storage.lsm.run.BlockCache;
+import org.payledger.storage.lsm.run.Probe;
+import org.payledger.storage.lsm.run.Readers;
+import org.payledger.storage.lsm.run.Run;
+import org.payledger.storage.lsm.run.RunCursor;
+import org.payledger.storage.lsm.run.Shape;
 
 /** Reads an active memtable and the layers under it, for one thread at a time. It owns one use of each. */
 final class TreeReader {

@@ -22,6 +22,9 @@ import org.payledger.simulator.disk.Crash;
 import org.payledger.storage.DurableStore;
 import org.payledger.storage.Model;
 import org.payledger.storage.files.Disk;
+import org.payledger.storage.lsm.run.Run;
+import org.payledger.storage.lsm.run.RunInfo;
+import org.payledger.storage.lsm.summary.SummaryFile;
 
 /**
  * Kills the process, cuts the power, fails syncs and fills the disk in the middle of flushes, merges, checkpoints and

@@ -26,6 +26,15 @@ import org.payledger.storage.Storage;
 import org.payledger.storage.UnknownFormat;
 import org.payledger.storage.files.Disk;
 import org.payledger.storage.files.SealedFile;
+import org.payledger.storage.lsm.bytes.Bytes;
+import org.payledger.storage.lsm.bytes.Cursor;
+import org.payledger.storage.lsm.bytes.Row;
+import org.payledger.storage.lsm.run.BlockCache;
+import org.payledger.storage.lsm.run.CacheComparison;
+import org.payledger.storage.lsm.run.Medium;
+import org.payledger.storage.lsm.run.Run;
+import org.payledger.storage.lsm.run.RunInfo;
+import org.payledger.storage.lsm.summary.SummaryFile;
 
 class DamageTest {
     @TempDir

@@ -6,10 +6,19 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.payledger.ledger.store.Table;
+import org.payledger.storage.lsm.bytes.Bytes;
+import org.payledger.storage.lsm.bytes.Prefetch;
+import org.payledger.storage.lsm.memtable.ExpectedKeys;
+import org.payledger.storage.lsm.memtable.ExpectedReads;
+import org.payledger.storage.lsm.memtable.Memtable;
+import org.payledger.storage.lsm.memtable.UndoLog;
+import org.payledger.storage.lsm.run.Probe;
+import org.payledger.storage.lsm.run.Shape;
 
 class ExpectedReadsTest {
     private final LsmStorage storage = new LsmStorage(1 << 20, 1 << 20, new Random(1));
-    private final Memtable active = new Memtable(storage, new UndoLog(storage.chunks), false, 0, Memtable::recycle);
+    private final Memtable active = new Memtable(storage.chunks, storage.sorters, new UndoLog(storage.chunks), false, 0,
+            Memtable::recycle);
     private final Probe probe = new Probe(Probe.Placing.of(Shape.named(Table.CLAIMS.name()), storage.secret));
     private final Prefetch window = new Prefetch();
     private final ExpectedReads expected = new ExpectedReads();

@@ -14,6 +14,8 @@ import org.payledger.ledger.store.Table;
 import org.payledger.storage.DurableStore;
 import org.payledger.storage.StoreView;
 import org.payledger.storage.files.Disk;
+import org.payledger.storage.lsm.bytes.Bytes;
+import org.payledger.storage.lsm.run.Shape;
 
 class ExpiryTest {
     private static final long HOUR = TimeUnit.MICROSECONDS.convert(Duration.ofHours(1));

@@ -19,6 +19,8 @@ import org.payledger.ledger.store.Table;
 import org.payledger.storage.Model;
 import org.payledger.storage.StoreView;
 import org.payledger.storage.files.Disk;
+import org.payledger.storage.lsm.run.RunInfo;
+import org.payledger.storage.lsm.summary.SummaryFile;
 
 /** Any sequence of writes, views, checkpoints, restarts, restores and damage to summaries leaves the store equal to sorted maps. */
 class LsmModelTest {

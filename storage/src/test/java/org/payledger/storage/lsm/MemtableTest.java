@@ -16,6 +16,17 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.payledger.ledger.store.Table;
+import org.payledger.storage.lsm.bytes.Cursor;
+import org.payledger.storage.lsm.bytes.MergingCursor;
+import org.payledger.storage.lsm.bytes.Row;
+import org.payledger.storage.lsm.memtable.Changes;
+import org.payledger.storage.lsm.memtable.ChunkPool;
+import org.payledger.storage.lsm.memtable.Entries;
+import org.payledger.storage.lsm.memtable.Memtable;
+import org.payledger.storage.lsm.memtable.MemtableCursor;
+import org.payledger.storage.lsm.memtable.UndoLog;
+import org.payledger.storage.lsm.run.Probe;
+import org.payledger.storage.lsm.run.Shape;
 
 class MemtableTest {
     private record Marked(long mark, Changes changes, NavigableMap<byte[], byte[]> rows) {}
@@ -33,7 +44,7 @@ class MemtableTest {
             this.random = random;
             LsmStorage storage = new LsmStorage(1 << 20, Long.MAX_VALUE, random);
             undo = new UndoLog(storage.chunks);
-            memtable = new Memtable(storage, undo, resident, 0, Memtable::recycle);
+            memtable = new Memtable(storage.chunks, storage.sorters, undo, resident, 0, Memtable::recycle);
             probe = new Probe(Probe.Placing.of(Shape.ALL.get(Table.ACCOUNTS.ordinal()), storage.secret));
         }
 
@@ -96,7 +107,8 @@ class MemtableTest {
         LsmStorage storage = new LsmStorage(1 << 20, Long.MAX_VALUE, new Random(1));
         ChunkPool.Chunk spare = storage.chunks.take(ChunkPool.LARGE_BYTES);
         storage.chunks.give(spare);
-        Memtable memtable = new Memtable(storage, new UndoLog(storage.chunks), false, 0, Memtable::recycle);
+        Memtable memtable = new Memtable(storage.chunks, storage.sorters, new UndoLog(storage.chunks), false, 0,
+                Memtable::recycle);
         Probe probe = new Probe(Probe.Placing.of(Shape.ALL.getFirst(), storage.secret));
         IntFunction<Probe> keyOf = row -> probe.set(ByteBuffer.allocate(4).putInt(row).array(), 0, 4);
         while (memtable.entries.bytes() < 3 << 20)

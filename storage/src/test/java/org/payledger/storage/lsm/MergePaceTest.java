@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.payledger.ledger.store.Table;
+import org.payledger.storage.lsm.bytes.Bytes;
 
 /** The times here are simulated, and count only the rests between steps. */
 class MergePaceTest {

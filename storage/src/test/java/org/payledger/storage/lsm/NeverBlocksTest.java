@@ -16,6 +16,8 @@ import org.payledger.ledger.store.Slice;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
 import org.payledger.runtime.Loop;
+import org.payledger.storage.lsm.bytes.Bytes;
+import org.payledger.storage.lsm.run.JournalPage;
 
 /** The loop that owns a store neither touches the disk nor waits for it. */
 class NeverBlocksTest {

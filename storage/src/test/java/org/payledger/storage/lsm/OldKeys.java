@@ -26,6 +26,14 @@ import org.payledger.ledger.store.Table;
 import org.payledger.storage.DurableStore;
 import org.payledger.storage.Storage;
 import org.payledger.storage.files.Disk;
+import org.payledger.storage.lsm.bytes.Bytes;
+import org.payledger.storage.lsm.bytes.Cursor;
+import org.payledger.storage.lsm.bytes.MergingCursor;
+import org.payledger.storage.lsm.bytes.Row;
+import org.payledger.storage.lsm.run.Run;
+import org.payledger.storage.lsm.run.RunInfo;
+import org.payledger.storage.lsm.run.RunWriter;
+import org.payledger.storage.lsm.run.Shape;
 
 /**
  * Gives a stopped replica's checkpoint the claims of a month, for {@code tools/drills/old-keys.sh}. They are random, and have

@@ -18,6 +18,14 @@ import org.payledger.ledger.store.Keys;
 import org.payledger.ledger.store.Table;
 import org.payledger.storage.DamagedStore;
 import org.payledger.storage.files.Disk;
+import org.payledger.storage.lsm.bytes.Bytes;
+import org.payledger.storage.lsm.run.Outline;
+import org.payledger.storage.lsm.run.PageCache;
+import org.payledger.storage.lsm.run.PageSums;
+import org.payledger.storage.lsm.run.Readers;
+import org.payledger.storage.lsm.run.Region;
+import org.payledger.storage.lsm.run.RunFile;
+import org.payledger.storage.lsm.run.RunInfo;
 
 /** Filters and indexes that do not fit in their memory are read from their files. */
 class PagingTest {

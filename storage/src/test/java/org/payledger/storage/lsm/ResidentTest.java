@@ -19,6 +19,7 @@ import org.payledger.ledger.store.Table;
 import org.payledger.storage.DurableStore;
 import org.payledger.storage.Storage;
 import org.payledger.storage.StoreView;
+import org.payledger.storage.lsm.bytes.Bytes;
 
 /** Tables that are changed in place, the views of them, and the limits on both. */
 class ResidentTest {

@@ -24,6 +24,10 @@ import org.payledger.ledger.store.Table;
 import org.payledger.storage.DamagedStore;
 import org.payledger.storage.FileCheck;
 import org.payledger.storage.files.Disk;
+import org.payledger.storage.lsm.bytes.Bytes;
+import org.payledger.storage.lsm.run.RunInfo;
+import org.payledger.storage.lsm.summary.SummaryFile;
+import org.payledger.storage.lsm.summary.SummaryPage;
 import org.payledger.testkit.KnownIssue;
 
 /** Keys whose filters do not fit in memory, and the uses of keys, are found through a summary on disk. */

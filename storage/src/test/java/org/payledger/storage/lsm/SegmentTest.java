@@ -17,6 +17,8 @@ import org.junit.jupiter.api.Test;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.storage.StoreView;
 import org.payledger.storage.files.Disk;
+import org.payledger.storage.lsm.run.JournalPage;
+import org.payledger.storage.lsm.run.Segment;
 
 class SegmentTest {
     private static final int RECORDS = Segment.PAGES * JournalPage.RECORDS;

@@ -1,0 +1,194 @@
+package org.payledger.storage.lsm.memtable;
+
+import java.lang.invoke.VarHandle;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.payledger.storage.lsm.bytes.Counted;
+import org.payledger.storage.lsm.bytes.Cursor;
+import org.payledger.storage.lsm.bytes.Memory;
+import org.payledger.storage.lsm.bytes.Prefetch;
+import org.payledger.storage.lsm.bytes.Row;
+import org.payledger.storage.lsm.run.Probe;
+
+/**
+ * Rows of one table in memory, under a hash index. One thread writes. Others read it as it was at a mark of the
+ * {@link UndoLog}. Most memtables are frozen when full, and go once they are flushed. A <b>resident</b> one holds its
+ * whole table and stays: only its {@link Changes} are flushed.
+ */
+public final class Memtable extends Counted {
+    /** Rows that are written once more would otherwise move, since their varints grow. */
+    private static final int RESIDENT_ROOM_BYTES = 4;
+    private static final int MAX_LISTED_KEYS = 1 << 20;
+
+    public final Entries entries;
+    public final boolean resident;
+    /** Its size when it was frozen for good, or 0. */
+    public volatile long frozenBytes;
+
+    private final ChunkPool chunks;
+    private final KeySort.Pool sorters;
+    private final UndoLog undo;
+    private final HashIndex index;
+    private final Consumer<Memtable> whenUnused;
+    private KeyList changed;
+    /** The rows with lower stamps are not among the changed ones. */
+    private long changedSince = UndoLog.LOADED + 1;
+    private @Nullable KeyList all;
+    private int keys;
+    private long lowestPrefix = Long.MAX_VALUE;
+    private long highestPrefix = Long.MIN_VALUE;
+
+    /** @param whenUnused sees to it that {@link #recycle} is called */
+    public Memtable(ChunkPool chunks, KeySort.Pool sorters, UndoLog undo, boolean resident, long expectedKeys,
+            Consumer<Memtable> whenUnused) {
+        this.chunks = chunks;
+        this.sorters = sorters;
+        this.undo = undo;
+        this.resident = resident;
+        this.whenUnused = whenUnused;
+        entries = new Entries(chunks, undo, resident ? RESIDENT_ROOM_BYTES : 0);
+        index = new HashIndex(chunks, entries, expectedKeys);
+        changed = newList();
+        all = resident && expectedKeys <= MAX_LISTED_KEYS ? newList() : null;
+    }
+
+    private KeyList newList() {
+        return new KeyList(chunks, sorters, entries);
+    }
+
+    public int keys() {
+        return keys;
+    }
+
+    /** It counts the index as no emptier than a growing one, so that one made for many keys is not full at once. */
+    public long bytes() {
+        return entries.bytes() + Math.min(index.bytes(), 24L * keys)
+                + (long) Long.BYTES * (changed.size() + (all == null ? 0 : keys));
+    }
+
+    /** The keys that were written since the last {@link #takeChanges}. */
+    public KeyList changed() {
+        return changed;
+    }
+
+    /** Every key of a resident memtable, unless they are very many. */
+    @Nullable
+    public KeyList all() {
+        return all;
+    }
+
+    public long lowestPrefix() {
+        return lowestPrefix;
+    }
+
+    /** Starts a new list of changes at a mark that has just been opened. The caller releases the old one. */
+    public KeyList takeChanges(long mark) {
+        KeyList taken = changed;
+        changed = newList();
+        changedSince = mark;
+        return taken;
+    }
+
+    /** Writes a row, or a tombstone if the value's length is given as {@link Row#DELETED}. */
+    public void put(Probe key, byte[] value, int valueOffset, int valueLength) {
+        int address = locate(key);
+        if (address == Entries.NONE) {
+            int added = add(undo.position(), key, value, valueOffset, valueLength);
+            index.set(key.tag, Entries.NONE, added);
+            changed.add(key.prefix, added);
+            return;
+        }
+        long stamp = entries.stamp(address);
+        if (stamp < changedSince) changed.add(key.prefix, address);
+        if (stamp < Math.max(changedSince, undo.newestMark())) entries.restamp(address);
+        int moved = entries.overwrite(address, key, value, valueOffset, valueLength);
+        if (moved != address) index.set(key.tag, address, moved);
+    }
+
+    /**
+     * Adds some rows that the runs hold too, under keys that are new here, before any reader sees the memtable.
+     *
+     * @return whether any may be left
+     */
+    public boolean load(Cursor rows, Probe key, Prefetch window) {
+        int count = 0;
+        for (Row row; count < Prefetch.ROWS && (row = rows.next()) != null;) {
+            if (row.deleted()) continue;
+            key.set(row.key, row.keyOffset, row.keyLength);
+            window.addresses[count] = add(UndoLog.LOADED, key, row.value, row.valueOffset, row.valueLength);
+            window.places[count] = index.firstSlot(key.tag);
+            window.tags[count++] = key.tag;
+        }
+        Memory.prefetch(window.places, count);
+        for (int i = 0; i < count; i++)
+            index.set(window.tags[i], Entries.NONE, window.addresses[i]);
+        return count == Prefetch.ROWS;
+    }
+
+    private int add(long stamp, Probe key, byte[] value, int valueOffset, int valueLength) {
+        int address = entries.add(stamp, key, value, valueOffset, valueLength);
+        if (key.prefix < lowestPrefix) lowestPrefix = key.prefix;
+        if (key.prefix > highestPrefix) highestPrefix = key.prefix;
+        keys++;
+        if (all != null) list(all, key, address);
+        return address;
+    }
+
+    private void list(KeyList list, Probe key, int address) {
+        list.add(key.prefix, address);
+        if (keys <= MAX_LISTED_KEYS) return;
+        list.release();
+        all = null;
+    }
+
+    /** An address of a key's entry, or {@link Entries#NONE}. */
+    public int locate(Probe key) {
+        return key.prefix < lowestPrefix || key.prefix > highestPrefix ? Entries.NONE : index.find(key.tag, key);
+    }
+
+    /** Copies a key's value or tombstone at a mark to a row, if it has one. */
+    public boolean find(Probe key, long mark, Row row) {
+        int address = locate(key);
+        return address != Entries.NONE && entries.readValue(address, mark, row);
+    }
+
+    /**
+     * Loads the slots of the keys in a window, and the entries that they lead to.
+     *
+     * @param wanted a bit for each key to look for
+     * @return those of the bits whose keys are not here; a few others may not be either
+     */
+    public long sift(Prefetch window, long wanted) {
+        int count = 0;
+        for (long left = wanted; left != 0; left &= left - 1)
+            window.places[count++] = index.firstSlot(window.tags[Long.numberOfTrailingZeros(left)]);
+        Memory.prefetch(window.places, count);
+        long missing = 0;
+        int found = 0;
+        for (long left = wanted; left != 0; left &= left - 1) {
+            int address = index.guess(window.tags[Long.numberOfTrailingZeros(left)]);
+            if (address == Entries.NONE) missing |= Long.lowestOneBit(left);
+            else
+                window.addresses[found++] = address;
+        }
+        VarHandle.acquireFence();
+        entries.prefetch(window.addresses, 0, found, window.places);
+        return missing;
+    }
+
+    public boolean reaches(long prefix) {
+        return prefix <= highestPrefix;
+    }
+
+    @Override
+    protected void dispose() {
+        whenUnused.accept(this);
+    }
+
+    public void recycle() {
+        entries.recycle();
+        index.recycle();
+        changed.release();
+        if (all != null) all.release();
+    }
+}
