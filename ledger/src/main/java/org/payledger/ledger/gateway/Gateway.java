@@ -77,6 +77,8 @@ public final class Gateway {
     public static final int VERSION_6 = Calls.VERSION_6;
     /** The same for release 0.7.0. */
     public static final int VERSION_7 = Calls.VERSION_7;
+    /** The same for release 0.8.0. */
+    public static final int VERSION_8 = Calls.VERSION_8;
 
     private static final int REGISTERS_SHARD = 0;
 

@@ -13,7 +13,6 @@ import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.TransactionId;
-import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.server.http.Fields;
 import org.payledger.server.http.Json;
 import org.payledger.server.http.Permission;
@@ -132,7 +131,7 @@ final class WriteRoutes {
     private static Order withinRole(Order order, Request request) {
         if (!(order instanceof Order.Refund refund) || request.has(Permission.WRITE)) return order;
         if (refund.ifShort() != null) request.require(Permission.WRITE);
-        return request.gateway().clusterVersion() >= RuleVersion.V0_8.number() ? refund.makingNoDebt() : refund;
+        return request.gateway().clusterVersion() >= Gateway.VERSION_8 ? refund.makingNoDebt() : refund;
     }
 
     /** Goes on to the next form of an order for as long as the key turns out to be bound to another. */

@@ -374,7 +374,7 @@ final class Naming {
     private String paymentThatHeard(PaymentName key) {
         return new KnownCharges(ledger).paymentsToldOf(file.id).filter(payment -> {
             Charge bound = payment.view().charge();
-            return bound != null && hasThisCharge(payment)
+            return (bound != null && hasThisCharge(payment))
                     ? !bound.hasOwnFormat()
                     : SaleIds.of(ids, payment.recorded()).hasKey(key.text());
         }).findFirst().map(payment -> ids.format(payment.recorded())).orElse("");

@@ -26,6 +26,7 @@ import org.payledger.ledger.protocol.ReplyReader;
 public final class Calls {
     public static final int VERSION_6 = 6;
     public static final int VERSION_7 = 7;
+    public static final int VERSION_8 = 8;
 
     private static final int MAX_FRAME_BYTES = 128 * 1024;
     private static final int MAX_FRAME_CALLS = 1024;
