@@ -160,3 +160,7 @@ its test. Those that are still open say so.
 | [Seeds on the way to 0.6.0](seeds-of-0.6.0.md) | Forced quorums crossed with second losses, growth and wrong clocks, and what failed |
 | [Seeds on the way to 0.7.0](seeds-of-0.7.0.md) | The runs since the archive holds claims, what they cost, and what failed |
 | [Earlier data in 0.7.0](earlier-data-in-0.7.0.md) | The directories, backups and archive of each release, made and opened by the real programs |
+| [A quicker CI](ci.md) | One build, and then the linters and four groups of tests side by side |
+| [One layer before every store](store-layer.md) | A deadline, retries and one meaning for each error, and a trial of each bucket |
+| [A spare of each chunk of log](spare-chunks.md) | A second copy in the same archive, a scrub with no cursor, and which copy is right if they differ |
+| [Serving only versions 7 and 8](serving-versions-7-and-8.md) | Older versions are replayed but not served, so such a cluster stops once |

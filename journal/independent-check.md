@@ -267,7 +267,7 @@ A model that wrote none of the product made this check on real processes. It ext
 **At 96d31522, 25 of 25 scenarios ended, with 2,113,927 payments and 2 failed checks.** They shared 13 cores. These failed: stripe (seed 541132), orders (seed 354767).
 The run took 523 s, and its peak averaged 23,625 payments a second. No payment was lost or applied twice.
 
-- **One failure is a wrong answer, and is [open](../docs/known-issues.md#other-ways-to-lose-a-payment-or-get-a-wrong-answer).** A dispute's amount changed three times in one second, across the upgrade, and it cost 30.00 where Stripe had booked 20.00.
+- **One failure is a wrong answer, and is [open](../docs/using/fault-model.md).** A dispute's amount changed three times in one second, across the upgrade, and it cost 30.00 where Stripe had booked 20.00.
 - The other was the checker's. Thin events were fetched only after a won dispute had opened again, so the ledger never heard of the win. The merchant and the fees were right. The checker now allows that, and passes the same record. Nobody has reviewed that change.
 
 Fourteen earlier scripts of bugs, about CSV files, disputes, healing, `reconcile` and a forced leader, also passed at that commit. The other 77 were not run.

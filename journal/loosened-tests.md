@@ -259,7 +259,7 @@ A reviewer that wrote none of them, a model, read the changes to existing tests 
 | `Survivors` demands obedience only of a copy that knows a tick after the moves of 0.3.0 | It hides no loss. Earlier copies are still offered, and every check of money follows if one is obeyed. It gives up the demand to obey a copy that stopped before that tick, which is the rule's stated price. The tick makes the two failed seeds play differently, so `OldMovesTest` alone holds that history |
 
 One history is outside those stories, which have only one order of an older release, and comes from reading alone. That release forces a survivor, a retry pays on another shard, and it then forces a rival that has the first payment.
-A third copy with that payment in its tail is cut there, though the shard last served with it and with the entries after it. The key had then been paid twice, which is [a listed limit](../docs/known-issues.md#after-a-forced-quorum).
+A third copy with that payment in its tail is cut there, though the shard last served with it and with the entries after it. The key had then been paid twice, which is [a listed limit](../docs/using/fault-model.md).
 
 The reviewer then wrote `Stranding` and the narrower erasing in `Rescue`. `Stranding` is a new excuse: it ends a seed in which the old operator would have erased a replica and gone on to read the books.
 
@@ -813,3 +813,94 @@ The reader saw no bug in that commit's change of the product, but two limits. A 
 of a command, so following the new advice for one shard also answers for the others.
 
 `ArchivedCopies` then gained a check that the archive's sound log does not span the copy's. No second reader has seen it, and the release's seeds ran without it.
+
+## Changes on the way to 0.8.0
+
+### Limits that became ordinary tests
+
+These were expected failures. Each now asserts what does happen, as the [fault model](../docs/using/fault-model.md) states it.
+
+| Test | Asserts |
+|---|---|
+| `TracelessRestoreTest.theRestoredMachineHelpsToElect…` | Only the last entry is lost |
+| `TrailTest.aForkLiesBeyondTheTrail…` | The fork is not noticed at that distance |
+| `ReturningNodesTest.returningNodesServeWhile…` | The survivor's history stands, and each lost deposit pays once when sent again |
+| `ForcedMapTest.aDrainedNodeTakesLaterShardsKeysForNew…` | Each key pays once more, and then replays |
+| Both in `LostMajorityTest` | The exact balances before and after sending again |
+| `NoticeOrderTest.aSeparateRefundIsTaken…` | The balance before and after the second notice |
+| `SoleSourceTest.aSoleSourceTrustsARow…` | The second reversal is applied |
+| `OneWrongClockTest.besideADeadNodeAClockThatIsSlewedBack…` | The hold is late by no more than the slew |
+| `StripeFetchedDisputesTest.aDisputeThatOpensAgainHoldsItsMoney…` | The merchant's balance, and what is held |
+| `ArchiveIdentityTest.itListsAGap…` | The gap is listed and refused, and a later time restores |
+| `CutFileTest`, `JoiningTest.aLinkThatWasCutOnlyJustNow…` | The rows before the cut; the answer at once and 4 s later |
+
+Three were deleted, since an ordinary test already asserts the same case: `LiveClaimsTest.aPageThatEndsAmongExpiredRowsIsNotComparedAndLosesNoClaim`,
+the row `won, 8800, 9778` in `StripeDisputesTest`, and `ArchiveRepairTest.aLostPieceOfOldHistoryIsReportedUntilItIsBack`.
+
+### No longer serving versions 5 and 6
+
+Deleted, each because it tested a node serving at cluster version 5 or 6, which no node now does:
+
+| Test | What it checked |
+|---|---|
+| `JoiningTest.noTokenIsMadeBeforeFinalizing` | No token at version 5 |
+| `JoiningTest.theLedgerDoesNotKeepATokensSeal` | `JoinTokens` is no longer given a seal, so it cannot keep one |
+| `ForcedArchiveTest.anArchiveIsNotMovedBeforeAnUpgradeIsFinalized` | No move of the archive at version 6 |
+| `CardsApiTest.whatIsNewRecordsNothingUntilTheUpgradeIsFinalized` | Version 6's fields got 503 at version 5. `RollingUpgradeTest` still tests that gate with a new field |
+| `SplitAccountsTest.noListGoesNewestFirstBeforeAnUpgradeIsFinalized` | A gate at version 5 |
+| `StripeCapturesTest.aReleaseCannotBeRecordedBeforeTheUpgradeIsFinalizedButARefundOfItsAmountCan` and `aRetryOfARequestThatMayBeTheReleaseIsAnsweredBeforeTheUpgradeIsFinalized` | `UnknownReleases`, the API's stand-in at version 6 |
+| `ShardHostTest.newWorkIsRefusedWhileAMemberOfAnOlderReleaseHasNoMemoryForIt` | A signal that only 0.5.0 sent |
+| `CanStopCommandTest` (one test) | Reading the status of a node of 0.5.0 |
+| `EarlyCommitTest.everyFollowerWaitsUntilTheUpgradeIsFinalized` | No early commit at version 5 |
+
+Changed:
+
+- Simulated upgrades (`Fault.UPGRADE`, `Plan.beforeFinalizing`) start at the oldest served version, which is now 7 and was 5. Their code, judges and
+  operator are unchanged, but for a dropped empty argument of `JoinTokens.issue`.
+- `EarlierReleasesTest` takes 0.5.0 and 0.6.0 through the full stop, with the same checks of their data, and no longer demands that they can go back.
+  `FullStopTest` has the new numbers. Both have more cases.
+- Six `@KnownIssue` tests now assert the stated limit:
+
+| Now | Asserts |
+|---|---|
+| `BackfillTest.aSuccessWithNoTimeAndTheSameAmountConfirmsTheNextPaymentOfAnUntracedKey` | It is applied, and both balances show one payment |
+| `OldLossReviewTest.aKeyThatIsLeftWithNoClaimPaysOnceMoreBeforeTheReviewWhichListsIt` | It pays exactly twice, is listed, and does not pay a third time |
+| `OldRefundsTest.aRefundThatWasRecordedUnderBothIdsCountsTwiceAndIsListedWhileNoEventComes` | The exact balance, and the `contradiction` |
+| `OldRefundsTest.aPartialCapturesNoticeThatWasListedBeforeTheUpgradeStaysListedThoughItIsApplied` | The exception, and the exact balance |
+| `StripeDisputesTest.aPartialWinThatWasOnceReadAsWholeIsNeitherCorrectedNorListed` | The exact balance, and no exception |
+| `ForcedArchiveTest.anArchiveThatTheClusterCameBackToAtVersion6IsTakenAsItIs` | The fetch ends as done. It never had a check of money |
+
+### Confirming the date
+
+- simulation `Operator.finish`: waits up to ten minutes while a running node doubts a jump ahead, and only then starts its two minutes. No join token is judged during that doubt.
+- simulation `Callers.callOperatorIfAsked` (judge): the new 503 "the date is unconfirmed" is allowed only after reboots or a recovery, or if over half as many clocks as a shard has replicas have been set. The demand on the old answer is unchanged.
+- chaos scenario `clocks-ahead-at-restart`: an operator now confirms the wrong date, so that the same leap happens and the same hold is checked.
+- `LedgerTimeTest.theFirstPaymentAfterAStopOfDaysHasTheRightDate` demands the 503, and then the right date after `advance-time`. `aTimeDaemonEndsThatWaitOnlyIfItBearsOutLedgerTime` expects the new 503 at 700 s, and has a new case of 500 s with the old expectation.
+- `ClockJumpsTest.restartWithDates` and `HiddenStopsTest.stop`: an operator confirms the clocks after a long leap, so that the unchanged assertions meet the same states as before.
+- `HoldStory`: while the date is unconfirmed it judges reads of every open hold, and confirms at random.
+- `SynchronisedStartTest` is deleted with its class. Its test of the kernel's answer is now `TimeDaemonTest`.
+- `ReusedKeysTest.downtimeAloneCastsNoDoubtOnALargeAmount` and `SharedHorizonTest` (`stop`, and the restore): the operator runs `advance-time` after a stop of days. No assertion changed.
+- simulated operator, `KeyExpiry.restartAllTwoDaysLater` and `ArchiveScript.passDays`: confirms the clocks (`DateConfirmation`) after these scripted leaps of days, so ledger time leaps as it did. No check changed.
+
+### Spares of the log
+
+Reason for all of the first group: a chunk now has two copies, so damage to one would no longer reach what the test checks. Each now damages both, and keeps its assertions.
+- `Archives.damage` (simulation): draws among the same objects as before, and hits a chunk's spare too. No judge changed. So the seeds do not damage one copy alone; only `ArchiveRepairTest` does.
+- `ArchiveRepairTest`: `aBadChunkIsWrittenAgain`, `...ThoughNoLeaderLastsAMinute`, `damageThatTheLogCannotRepair...`, `aTimeBeforeTheLatestCheckpoint...`, `chunksOnBothSides...`.
+- `ForcedArchiveTest` (the damaged chunk, and all that remove shard 0's objects), `MixedHistoriesTest`, `PruningTest.aDamagedFile...`, `DamagedSourceTest` (two tests),
+  `PartialArchivesTest.theTimeBeforeAShardWasAdded...`, `RestorePurposeTest.noAsOfIsOffered...`, `OverruledTransactionsTest.itAlsoLists...`.
+
+Others:
+- Both `ArchiveRepairTest.aLostChunk...` tests lose `@KnownIssue`, and pick the first copy by `chunks()`, since the last name with `/log/` is now a spare. They lose one object, as before.
+- `RolledBackDisksTest.itDoesSoThoughTheTermsAgree...` loses `@KnownIssue`, and its forged chunk now names another first entry for the term. Before, the forgery said nothing of how its
+  term began, so no head could have told it apart. The same case with real disks that go back, and no forgery, is the new third row of `disksThatWentBack...`. `aShardWithOneHistoryServesOn...` is the control.
+
+### Requiring Stripe's key
+
+- `StripeRig`: `withApi=false` now means that the stand-in answers 404, and the rig has no spacing between look-ups.
+- `StripeStoriesTest`, `StripeOrdersTest`: the keyless rows keep their seeds and counts, and run with look-ups. So their payouts are bounded by what Stripe has captured, as in the keyed rows, and no longer by what events have told.
+- Keyless variants were dropped from seven parameterized tests, whose keyed variants stay: four in `StripeCapturesTest`, one in `StripeRefundsTest`, two in `StripeTest`.
+- About 16 tests that relied on the proof by the second now let Stripe answer, from the start or before their late events (`StripeCapturesTest`, `StripeLookAlikesTest`, `StripeLimitsTest`, `StripeLossesTest`, `StripeRefundsTest`, `StripeTest`). Their assertions are unchanged.
+- Four tests that used 403 for "absent" use 404, and `StripeLookUpsTest` expects 503 for a 403.
+- `StripeReturnsTest.returnsWhoseSuccessNoFetchHasShownAreOneException` is now `…AreEachListed`, and demands the repeated alarm.
+- Fault tests: `Testbed` and `RestoreScript` give each node a `stripe` section that points to `StripeStandIn`, so Stripe's healers now run in chaos. No judge changed.

@@ -134,8 +134,8 @@ One seed in 39 ends with up to three losses of a quorum. A seed of losses has a 
 | Clocks | Some or all are wrong by 1.5 s to a year, either way, across the losses, the orders and the mending |
 
 A simulated operator gives an order for each shard that has no leader. If it is declined, the operator tries another copy, and then starts lost nodes.
-Those return with their old data, which the runbook forbids, except for a replica that would serve beside [a survivor that is out of reach](../docs/known-issues.md#nodes-that-are-gone-or-only-out-of-reach).
-Every seed must end with all shards serving, unless orders have parted and the ledger lists [`stranded_slots`](../docs/known-issues.md#after-a-forced-quorum).
+Those return with their old data, which the runbook forbids, except for a replica that would serve beside [a survivor that is out of reach](../docs/using/fault-model.md).
+Every seed must end with all shards serving, unless orders have parted and the ledger lists [`stranded_slots`](../docs/using/fault-model.md).
 
 ### What must hold
 
