@@ -117,12 +117,21 @@ public record VolumeFiles(ObjectStore store, long ledgerId, int shard, boolean i
     public void requireUpTo(long floor) throws IOException {
         NavigableSet<Long> ends = new TreeSet<>(List.of(0L));
         for (Name volume : list()) {
-            if (volume.first <= floor && ends.contains(volume.first - 1))
-                ends.add(folder().readEither(copy -> root(copy, volume)).era.last());
+            if (volume.first <= floor && ends.contains(volume.first - 1)) lastOf(volume).ifPresent(ends::add);
         }
         if (!ends.contains(floor))
             throw BadObject.lacking(store, folder().path(),
                     "the volume with record " + (ends.headSet(floor).last() + 1));
+    }
+
+    /** Empty if its root is missing, and the spare is of no use. */
+    private OptionalLong lastOf(Name volume) throws IOException {
+        try {
+            return OptionalLong.of(folder().readEither(copy -> root(copy, volume)).era.last());
+        } catch (BadObject e) {
+            if (folder().list("", "").stream().anyMatch(each -> each.name().equals(volume.root()))) throw e;
+            return OptionalLong.empty();
+        }
     }
 
     /** Some bytes of a root or a piece, unchecked. */
