@@ -17,6 +17,7 @@ import org.payledger.tools.cluster.ClusterCommand;
 import org.payledger.tools.cluster.InitCommand;
 import org.payledger.tools.cluster.NodeCommand;
 import org.payledger.tools.cluster.StatusCommand;
+import org.payledger.tools.cluster.StripeStandInCommand;
 import org.payledger.tools.cluster.UpCommand;
 import org.payledger.tools.drill.DrillCommand;
 import org.payledger.tools.export.ExportCommand;
@@ -106,7 +107,7 @@ public final class Main {
         line.getCommandSpec().version("payledger " + Main.class.getPackage().getImplementationVersion());
         commands.forEach(line::addSubcommand);
         CommandLine processor = line.getSubcommands().get("processor");
-        if (processor != null) processor.addSubcommand(new DrillCommand());
+        if (processor != null) processor.addSubcommand(new DrillCommand()).addSubcommand(new StripeStandInCommand());
         IParameterExceptionHandler usual = line.getParameterExceptionHandler();
         line.setParameterExceptionHandler((failure, args) -> {
             int status = usual.handleParseException(failure, args);

@@ -16,7 +16,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** {@code payledger processor}. */
-@Command(name = "processor", sortOptions = false, subcommands = StripeCommand.class, description = {
+@Command(name = "processor", sortOptions = false, description = {
         "Run a simulated card processor.",
         "It takes charges at POST /v1/charges and notifies the cluster of their fate, unreliably. It serves "
                 + "/v1/events, /v1/settlement.csv and /v1/status, without credentials. It forgets everything when it "

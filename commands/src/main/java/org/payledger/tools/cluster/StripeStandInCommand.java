@@ -1,11 +1,9 @@
-package org.payledger.tools.processor;
+package org.payledger.tools.cluster;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.payledger.tools.cli.CommandFailure;
-import org.payledger.tools.cluster.ClusterDirectory;
-import org.payledger.tools.cluster.StripeStandIn;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -15,7 +13,7 @@ import picocli.CommandLine.Spec;
 @Command(name = "stripe", description = {"Stand in for Stripe's API, for bench --stripe and chaos --against.",
         "It writes a stripe section for each node of a disposable cluster on this machine, and serves until it is "
                 + "stopped. Start the nodes once it is ready."})
-final class StripeCommand implements Callable<Integer> {
+public final class StripeStandInCommand implements Callable<Integer> {
     @Spec
     private CommandSpec command;
 
