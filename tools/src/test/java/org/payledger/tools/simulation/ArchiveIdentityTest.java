@@ -184,6 +184,7 @@ final class ArchiveIdentityTest {
         IntStream.range(0, 6).forEach(id -> archive.bucket.failing.put(id, 1.0));
         long during = archive.deposit();
         archive.takeCheckpoints();
+        script.compareCopies();
         for (int id = 0; id < 3; id++)
             script.add(0, 3 + id, id);
         archive.cluster.demand("the move", () -> archive.cluster.map().isSettled()

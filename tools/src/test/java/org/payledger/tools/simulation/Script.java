@@ -79,6 +79,11 @@ final class Script implements AutoCloseable {
         awaitWell();
     }
 
+    /** Compares copies from now on, as a real node's auditor does. A shard whose log is trimmed cannot move whole without that. */
+    void compareCopies() {
+        new Audits(cluster, Duration.ofSeconds(1));
+    }
+
     void start(int... ids) {
         Arrays.stream(ids).forEach(cluster::start);
     }
