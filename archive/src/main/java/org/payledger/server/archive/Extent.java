@@ -12,6 +12,16 @@ import org.jspecify.annotations.Nullable;
  */
 public record Extent(Stretch stretch, List<Checkpoint.Name> checkpoints, Chunk.@Nullable Head last,
         @Nullable String damage) {
+    /** Whether anything was uploaded between two surveys of a shard. Damage and pruning can only shorten its stretches. */
+    public static boolean haveGrown(List<Extent> before, List<Extent> after) {
+        return after.stream().anyMatch(now -> now.lastIndex() > before.stream()
+                .filter(then -> then.stretch.equals(now.stretch)).mapToLong(Extent::lastIndex).max().orElse(0));
+    }
+
+    private long lastIndex() {
+        return last == null ? 0 : last.last();
+    }
+
     /** The earliest time that it could be restored to, once its log reaches that far. */
     long fromMicros() {
         return checkpoints.isEmpty() ? Long.MAX_VALUE : checkpoints.getFirst().timeMicros();

@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -21,8 +20,8 @@ import org.payledger.server.objects.ObjectStore;
 import org.payledger.storage.files.FileFailures;
 
 /**
- * A restore's {@linkplain Claims claim} to be the ledger. It stops the source's cluster, in every archive that this has used, and
- * each cluster that took over from it before. It blocks.
+ * A restore's {@linkplain Claims claim} to be the ledger. It {@linkplain Fence fences} the source's cluster, in every archive that
+ * this has used, and each cluster that took over from it before. It blocks.
  */
 public final class TakeOver implements AutoCloseable {
     /** Lets so much time pass that every leader which reaches its archive has uploaded, and has read the claims. */
@@ -31,7 +30,13 @@ public final class TakeOver implements AutoCloseable {
         void waitOutUploads() throws IOException;
     }
 
-    /** Another history is alive, and no claim has been left. The message names the next step. */
+    /** Hears that a step failed in some archives. If it returns, the takeover goes on, and fences the others. */
+    @FunctionalInterface
+    public interface Missed {
+        void accept(IOException failure) throws IOException;
+    }
+
+    /** Another history is alive. The message names the next step. */
     public static final class Declined extends IOException {
         Declined(String why) {
             super(why);
@@ -51,8 +56,8 @@ public final class TakeOver implements AutoCloseable {
      */
     private record Successor(@Nullable String archive, long reachMicros, int number) {}
 
-    private interface Write {
-        void to(ClusterArchive archive) throws IOException;
+    private interface Step {
+        void on(Fence fence) throws IOException;
     }
 
     private static final Sealed<Successor> FORMAT = new Sealed<>(0x504c4154, Successor.class);
@@ -147,36 +152,46 @@ public final class TakeOver implements AutoCloseable {
         return List.copyOf(unreached);
     }
 
+    /** The same as the other {@code claim}, for a takeover that must fence every archive. */
+    public void claim(String cluster, @Nullable Location archive, Source source, Pause pause) throws IOException {
+        claim(cluster, archive, source, pause, failure -> {
+            throw failure;
+        });
+    }
+
     /**
-     * Claims the ledger for a new cluster. Once it returns, no node that reaches those archives acknowledges anything.
-     * It watches first, so that a mistake does not stop a cluster that is alive.
+     * Claims the ledger for a new cluster. Once it returns, no node that reaches the archives which were not missed acknowledges
+     * anything. It watches first, so that a mistake does not stop a cluster that is alive. If it fails, it has tried to withdraw,
+     * and {@link #withdraw} tells whether a claim is left.
      *
      * @param archive the new cluster's, where a later takeover looks for it. Null if it has none
      */
-    public void claim(String cluster, @Nullable Location archive, Source source, Pause pause) throws IOException {
-        Map<Place, List<Chunk.Head>> ends = ends();
+    public void claim(String cluster, @Nullable Location archive, Source source, Pause pause, Missed missed)
+            throws IOException {
+        Fence fence = fence();
+        watch(fence, missed);
         pause.waitOutUploads();
-        requireSilence(ends);
+        watch(fence, missed);
         String name = Claims.ofTakeOver(cluster);
         claim = name;
-        successors.add(cluster);
         try {
+            try {
+                fence.claim(name, to -> contentsOf(to, archive, reachIn(to, source)));
+            } catch (IOException e) {
+                missed.accept(e);
+            }
             for (Place place : places) {
-                long reachMicros = reachIn(place, source);
-                Write write = to -> to.store().create(Claims.objectOf(to, name),
-                        FORMAT.seal(new Successor(archive == null ? null : archive.text(), reachMicros,
-                                latestIn(to).map(last -> last.number + 1).orElse(0))));
-                write.to(archiveAt(place));
-                tryInFormersOf(place, write);
+                tryInFormersOf(place,
+                        former -> former.claim(name, to -> contentsOf(to, archive, reachIn(archiveAt(place), source))));
             }
             pause.waitOutUploads();
-            requireSilence(ends);
-            for (Place place : places) {
-                if (!successors.containsAll(Claims.in(archiveAt(place)).successors()))
-                    throw new Declined("another restore is taking the ledger over. Let only one of them run");
-            }
+            watch(fence, missed);
         } catch (IOException e) {
-            withdraw();
+            try {
+                withdraw();
+            } catch (IOException left) {
+                e.addSuppressed(left);
+            }
             throw e;
         }
     }
@@ -185,18 +200,44 @@ public final class TakeOver implements AutoCloseable {
     public void withdraw() throws IOException {
         String name = claim;
         if (name == null) return;
-        for (Place place : places) {
-            Claims.withdraw(archiveAt(place), name);
-            tryInFormersOf(place, former -> Claims.withdraw(former, name));
+        try {
+            fence().withdraw(name);
+            claim = null;
+        } finally {
+            places.forEach(place -> tryInFormersOf(place, former -> former.withdraw(name)));
         }
-        claim = null;
+    }
+
+    private Fence fence() {
+        return Fence.aroundClusters(places.stream().map(this::archiveAt).toList(), successors);
+    }
+
+    private static void watch(Fence fence, Missed missed) throws IOException {
+        Optional<Fence.Objection> objection = Optional.empty();
+        try {
+            objection = fence.watch();
+        } catch (IOException e) {
+            missed.accept(e);
+        }
+        if (objection.isEmpty()) return;
+        ClusterArchive archive = objection.get().archive();
+        throw new Declined(objection.get().sign() == Fence.Sign.UPLOAD
+                ? "the cluster " + archive.cluster() + " still uploads to " + archive.store().describe(archive.folder())
+                        + ", so it may be serving. Stop all its nodes, and give the command again"
+                : "another restore is taking the ledger over. Let only one of them run");
+    }
+
+    private static byte[] contentsOf(ClusterArchive claimed, @Nullable Location archive, long reachMicros)
+            throws IOException {
+        return FORMAT.seal(new Successor(archive == null ? null : archive.text(), reachMicros,
+                latestIn(claimed).map(last -> last.number + 1).orElse(0)));
     }
 
     /**
      * Nodes that missed a move read only the archive before it, which may have no note of it. That may have been given up for
      * being lost or for hanging, so it must not hold the takeover up.
      */
-    private void tryInFormersOf(Place place, Write write) {
+    private void tryInFormersOf(Place place, Step step) {
         briefly.execute(() -> {
             List<Place> line = new ArrayList<>(List.of(place));
             for (int next = 0; next < line.size(); next++) {
@@ -204,9 +245,13 @@ public final class TakeOver implements AutoCloseable {
                 try (ObjectStore store = opener.apply(location)) {
                     var archive = new ClusterArchive(store, place.cluster);
                     archive.origin();
-                    if (next > 0) write.to(archive);
-                    archive.movedFrom(location).stream().map(former -> new Place(former, place.cluster))
-                            .filter(former -> !places.contains(former) && !line.contains(former)).forEach(line::add);
+                    try {
+                        if (next > 0) step.on(Fence.aroundClusters(List.of(archive), successors));
+                    } finally {
+                        archive.movedFrom(location).stream().map(former -> new Place(former, place.cluster))
+                                .filter(former -> !places.contains(former) && !line.contains(former))
+                                .forEach(line::add);
+                    }
                 } catch (IOException _) {
                     // Nodes that cannot read it either wait for it.
                 }
@@ -251,49 +296,33 @@ public final class TakeOver implements AutoCloseable {
         return leads.stream().distinct().toList();
     }
 
-    private Map<Place, List<Chunk.Head>> ends() throws IOException {
-        Map<Place, List<Chunk.Head>> ends = new HashMap<>();
-        for (Place place : places) {
-            ClusterArchive archive = archiveAt(place);
-            List<Chunk.Head> heads = new ArrayList<>();
-            for (int shard = archive.lastShard(); shard >= 0; shard--)
-                heads.addAll(archive.shard(shard).ends());
-            ends.put(place, heads);
-        }
-        return ends;
-    }
-
     /** The source has only so much of an earlier cluster's history as it was given. */
-    private long reachIn(Place place, Source source) throws IOException {
-        if (place.cluster.equals(source.cluster)) return source.timeMicros;
-        ClusterArchive archive = archiveAt(place);
+    private long reachIn(ClusterArchive archive, Source source) throws IOException {
+        if (archive.cluster().equals(source.cluster)) return source.timeMicros;
         OptionalLong given = Claims.in(archive).successors().contains(source.cluster)
                 ? OptionalLong.of(claimOf(source.cluster, archive).reachMicros)
                 : reachOf(archive);
-        return Math.min(source.timeMicros, given.isPresent() ? given.getAsLong() : measure(place.cluster));
+        return Math.min(source.timeMicros, given.isPresent() ? given.getAsLong() : measure(archive));
     }
 
-    /** The latest time to which any of a cluster's archives can restore it. If none can, the date when the first was begun. */
-    private long measure(String cluster) throws IOException {
+    /**
+     * The latest time to which any of a cluster's archives can restore it. If none can, the date when the first was begun. One that
+     * has gone out of reach must not keep another from being claimed, and without it the old nodes can only list too much.
+     */
+    private long measure(ClusterArchive claimed) throws IOException {
         long reach = -1;
         long begun = Long.MAX_VALUE;
         for (Place place : places) {
-            if (!place.cluster.equals(cluster)) continue;
-            var planner = new RestorePlanner(archiveAt(place), Runnable::run, _ -> {});
-            reach = planner.spans().stream().mapToLong(Span::untilMicros).reduce(reach, Math::max);
-            begun = Math.min(begun, planner.origin().begunMicros());
-        }
-        return reach < 0 ? begun : reach;
-    }
-
-    private void requireSilence(Map<Place, List<Chunk.Head>> before) throws IOException {
-        Map<Place, List<Chunk.Head>> now = ends();
-        for (Place place : places) {
-            if (!Objects.equals(before.get(place), now.get(place))) {
-                throw new Declined("the cluster " + place.cluster + " still uploads to " + place.location
-                        + ", so it may be serving. Stop all its nodes, and give the command again");
+            if (!place.cluster.equals(claimed.cluster())) continue;
+            try {
+                var planner = new RestorePlanner(archiveAt(place), Runnable::run, _ -> {});
+                reach = planner.spans().stream().mapToLong(Span::untilMicros).reduce(reach, Math::max);
+                begun = Math.min(begun, planner.origin().begunMicros());
+            } catch (IOException e) {
+                if (archiveAt(place).equals(claimed)) throw e;
             }
         }
+        return reach < 0 ? begun : reach;
     }
 
     private ClusterArchive archiveAt(Place place) {

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -17,6 +19,7 @@ import org.payledger.consensus.LogMark;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.server.objects.Location;
+import org.payledger.storage.files.Disk;
 
 final class TakeOverTest {
     private final Location first;
@@ -150,6 +153,106 @@ final class TakeOverTest {
         try (var takeOver = TakeOver.from(List.of(new TakeOver.Place(first, "old")), Location::open)) {
             assertThat(takeOver.unreached()).singleElement().asString().contains("went on without");
         }
+    }
+
+    @Test
+    void aFailedWithdrawalDoesNotHideThatTheOldClusterUploads() {
+        assertThatThrownBy(() -> takeOver("new", () -> {
+            if (Claims.in(old).successor().isEmpty()) return;
+            upload(old, 1);
+            refuseClaims(first);
+        })).isInstanceOf(TakeOver.Declined.class).hasMessageContaining("still uploads");
+    }
+
+    @Test
+    void anArchiveOutOfReachDoesNotHideUploadsToAnother() throws IOException {
+        ClusterArchive moved = movedToSecond();
+
+        assertThatThrownBy(() -> takeOver("new", () -> {
+            if (Claims.in(moved).successor().isEmpty()) return;
+            upload(moved, 1);
+            Files.createFile(unmount(first));
+        })).isInstanceOf(TakeOver.Declined.class).hasMessageContaining("still uploads");
+
+        assertThat(Claims.in(moved).successor()).isEmpty();
+    }
+
+    @Test
+    void aWithdrawalGoesOnPastAnArchiveThatRefusesIt() throws IOException {
+        ClusterArchive moved = movedToSecond();
+        try (var takeOver = TakeOver.from(List.of(new TakeOver.Place(first, "old")), Location::open)) {
+            takeOver.claim("new", null, new TakeOver.Source("old", 0), () -> {});
+            refuseClaims(first);
+
+            assertThatThrownBy(takeOver::withdraw).isInstanceOf(IOException.class);
+        }
+        assertThat(Claims.in(moved).successor()).isEmpty();
+    }
+
+    @Test
+    void aWithdrawalIsNotWrittenToABareMountPoint() throws IOException {
+        try (var takeOver = TakeOver.from(List.of(new TakeOver.Place(first, "old")), Location::open)) {
+            takeOver.claim("new", null, new TakeOver.Source("old", 0), () -> {});
+            Path bare = Files.createDirectory(unmount(first));
+
+            assertThatThrownBy(takeOver::withdraw).hasMessageContaining("is missing");
+            assertThat(bare).isEmptyDirectory();
+        }
+    }
+
+    @Test
+    void anUnwritableArchiveRefusesTheTakeOverAndLeavesNoClaimInTheOthers() throws IOException {
+        ClusterArchive moved = movedToSecond();
+        refuseClaims(second);
+
+        assertThatThrownBy(() -> takeOver("new", () -> {})).isInstanceOf(IOException.class)
+                .isNotInstanceOf(TakeOver.Declined.class);
+
+        assertThat(Claims.in(old).and(Claims.in(moved)).successor()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"old", "unknown"})
+    void aTakeOverThatDoesWithoutALostArchiveClaimsTheOthers(String source) throws IOException {
+        ClusterArchive moved = movedToSecond();
+        List<IOException> missed = new ArrayList<>();
+        try (var takeOver = TakeOver.from(List.of(new TakeOver.Place(first, "old")), Location::open)) {
+            Files.createFile(unmount(first));
+            takeOver.claim("new", null, new TakeOver.Source(source, 0), () -> {}, missed::add);
+        }
+        assertThat(Claims.in(moved).successor()).contains("new");
+        assertThat(missed).isNotEmpty();
+    }
+
+    @Test
+    void aTakeOverThatDoesWithoutAnUnwritableArchiveStillGivesWayToARival() throws IOException {
+        ClusterArchive moved = movedToSecond();
+        refuseClaims(first);
+        try (var takeOver = TakeOver.from(List.of(new TakeOver.Place(first, "old")), Location::open)) {
+            assertThatThrownBy(() -> takeOver.claim("new", null, new TakeOver.Source("old", 0), () -> {
+                if (Claims.in(moved).successor().isPresent()) Claims.make(moved, Claims.ofTakeOver("rival"));
+            }, _ -> {})).isInstanceOf(TakeOver.Declined.class).hasMessageContaining("another restore");
+        }
+        assertThat(Claims.in(moved).successors()).containsExactly("rival");
+    }
+
+    private ClusterArchive movedToSecond() throws IOException {
+        old.note(new ClusterArchive.Move(7, new ArchiveSettings(second.text(), 1)));
+        return begun(second, "old");
+    }
+
+    /** A link to nowhere lists as empty and takes no write, even from root. */
+    private static void refuseClaims(Location location) throws IOException {
+        Path claims = Path.of(location.text(), "cluster-old", "claims");
+        Disk.deleteTree(claims);
+        Files.createSymbolicLink(claims, Path.of("nowhere"));
+    }
+
+    /** Returns the path, at which nothing is left. */
+    private static Path unmount(Location location) throws IOException {
+        Path root = Path.of(location.text());
+        Files.move(root, Path.of(root + "-away"));
+        return root;
     }
 
     private static ClusterArchive begun(Location location, String cluster) throws IOException {

@@ -49,7 +49,7 @@ final class Predecessors implements AutoCloseable {
 
     /**
      * @param wantsLatest whether anything later than the source refuses the restore
-     * @param isOldClusterGone the operator's word, which stands in for an archive that cannot be claimed
+     * @param isOldClusterGone the operator's word, which stands in for each archive that cannot be claimed, and for no other
      */
     void claim(boolean wantsLatest, boolean isOldClusterGone, Consumer<String> say) throws IOException {
         RestorePoint point = source.point();
@@ -64,19 +64,23 @@ final class Predecessors implements AutoCloseable {
             return;
         }
         say.accept("Making sure that the old cluster has stopped...");
+        Set<String> missed = new LinkedHashSet<>();
         try {
             takeOver.claim(successor.cluster(), archive, new TakeOver.Source(point.history(), point.timeMicros()),
                     () -> {
                         waitOutUploads();
                         beginArchive();
+                    }, failure -> {
+                        if (!isOldClusterGone) throw failure;
+                        missed.add(CommandFailure.describe(failure));
                     });
         } catch (TakeOver.Declined e) {
             throw new CommandFailure(CommandFailure.describe(e) + ". For a drill, give --copy instead");
         } catch (IOException e) {
-            if (!isOldClusterGone) throw unclaimed(CommandFailure.describe(e));
-            say.accept("The old cluster's archive could not be claimed: " + CommandFailure.describe(e));
-            beginArchive();
+            if (isOldClusterGone) throw e;
+            throw unclaimed(CommandFailure.describe(e));
         }
+        missed.forEach(why -> say.accept("An archive of the old cluster could not be claimed or watched: " + why));
         if (wantsLatest) source.requireLatest(laterAmong(rivals));
     }
 

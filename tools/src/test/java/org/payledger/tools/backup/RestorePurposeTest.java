@@ -16,8 +16,11 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.payledger.client.LedgerClient;
 import org.payledger.server.archive.ArchiveSettings;
+import org.payledger.server.archive.Claims;
+import org.payledger.server.archive.ClusterArchive;
 import org.payledger.server.cluster.Maps;
 import org.payledger.server.config.NodeDirectory;
+import org.payledger.server.objects.DirectoryStore;
 import org.payledger.storage.files.Disk;
 import org.payledger.tools.cluster.LocalCluster;
 import org.payledger.tools.cluster.TestCluster;
@@ -148,6 +151,22 @@ class RestorePurposeTest {
                 "--old-cluster-is-gone")) {
             assertThat(SmallLedgers.has(restored, "ann")).isTrue();
         }
+    }
+
+    @Test
+    void theOperatorsWordStandsInOnlyForTheArchiveThatCannotBeClaimed() throws Exception {
+        Path old = stoppedCluster();
+        ClusterArchive ledger = ClusterArchive.in(new DirectoryStore(archive)).getFirst();
+        new ClusterArchive(ledger.store(), "unwritable").begin(ledger.origin());
+        Files.createSymbolicLink(archive.resolve("cluster-unwritable/claims"), Path.of("nowhere"));
+
+        assertRefused(takeOver("new", old), "cluster-unwritable", "--old-cluster-is-gone");
+        assertThat(Claims.in(ledger).successor()).isEmpty();
+
+        TestCluster.Run done = ledgers.restore("new", "--take-over", "--from", old, "--old-cluster-is-gone");
+        assertThat(done.status()).as("%s", done).isZero();
+        assertThat(done.err()).contains("cluster-unwritable");
+        assertThat(Claims.in(ledger).successor()).as("the claim in the archive that takes writes").isPresent();
     }
 
     @Test
