@@ -11,6 +11,11 @@ raises `PayledgerStripeKeyForbidden`. Only `account_invalid` of a connected acco
 read that. A refund is no longer proven a release by its second, and each `refund.updated` that announces a return is
 counted, in place of the rule of one minute. Stored `.recounted` ids are still read.
 
+**What Stripe says.** Its [error codes](https://docs.stripe.com/error-codes) give `account_invalid` for an invalid
+`Stripe-Account` header, and name no status. Public reports show it as a 403 when the account does not exist or has
+revoked access, while a restricted key's missing permission is a 403 without that code. A key of another platform
+should get it too, and then reads as absent. None of this was tried against Stripe itself.
+
 **What failed.** Counting every type of event listed one return twice, because `charge.refund.updated` may be dated a second later.
 
 **What stays.** Times still choose which of two look-alikes waits, if Stripe cannot find the balance transaction.

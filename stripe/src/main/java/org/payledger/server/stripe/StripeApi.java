@@ -47,7 +47,7 @@ record StripeApi(Remote remote, Counter forbidden) {
         } catch (CompletionException e) {
             Problem problem = Problem.of(e);
             if (problem.retryable()) throw problem;
-            // No key can read an account that has been disconnected.
+            // No permission lets the platform read an account that has been disconnected.
             if (Remote.bodyOf403(problem).map(StripeApi::errorCode)
                     .filter(code -> account.isEmpty() || !code.equals("account_invalid")).isPresent()) {
                 forbidden.increment();

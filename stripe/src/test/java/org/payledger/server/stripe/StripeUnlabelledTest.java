@@ -2,8 +2,10 @@ package org.payledger.server.stripe;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stripe.model.Event;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -12,6 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Notice;
 import org.payledger.server.api.Notification;
+import org.payledger.testkit.KnownIssue;
 
 /** Charges with no label, which the ledger knows from notifications in its own format. */
 class StripeUnlabelledTest extends StripeScript {
@@ -46,6 +49,33 @@ class StripeUnlabelledTest extends StripeScript {
         sale.refund(500);
         rig.push();
         assertThat(rig.available("card")).isEqualTo(2_500);
+        assertThat(rig.exceptions()).isEmpty();
+    }
+
+    /** Returns the dispute's events. */
+    private List<Event> disputeBeforeTheNotification() {
+        Sale sale = unlabelled("usd");
+        sale.withdraw(sale.inquire(2_000), "needs_response");
+        List<Event> events = rig.account.take();
+        rig.send(events);
+        confirm(rig.payByCard("card", 5_000), sale);
+        return events;
+    }
+
+    @Test
+    @KnownIssue(symptom = "the merchant's money.*5000")
+    void aDisputeThatComesBeforeTheNotificationAppliesToo() throws IOException {
+        restart(true, true);
+        disputeBeforeTheNotification();
+        assertThat(rig.available("card")).as("the merchant's money").isEqualTo(3_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itAppliesOnceItsWithdrawalIsSentAgain(boolean ignoreUnnamed) throws IOException {
+        restart(true, ignoreUnnamed);
+        rig.send(disputeBeforeTheNotification().getLast().toJson());
+        assertThat(rig.available("card")).isEqualTo(3_000);
         assertThat(rig.exceptions()).isEmpty();
     }
 
