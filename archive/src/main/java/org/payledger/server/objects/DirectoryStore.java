@@ -126,7 +126,7 @@ public record DirectoryStore(Path root, boolean isGuest) implements ObjectStore 
     public List<Listed> list(String folder, String after, String before) throws IOException {
         if (isAbsent(folder)) return List.of();
         List<Listed> listed = new ArrayList<>();
-        for (Path entry : Disk.list(root.resolve(folder))) {
+        for (Path entry : Disk.list(root.resolve(folder), Progress::report)) {
             String name = entry.getFileName().toString();
             if (name.compareTo(after) <= 0 || (!before.isEmpty() && name.compareTo(before) >= 0)) continue;
             Progress.report();

@@ -26,7 +26,10 @@ public record Folder(ObjectStore store, String path) {
         return new Folder(store, path.replaceFirst("/shard-", "/spare-"));
     }
 
-    /** Reads from here, or else from the spares. If both are bad, it throws the fault of the first copy. */
+    /**
+     * Reads from here, or else from the spares. Any failure will do for that, since a bad sector looks like an outage. It throws
+     * {@link BadObject} only if both copies are bad.
+     */
     public <T> T readEither(Reading<T> reading) throws IOException {
         try {
             return reading.from(this);
@@ -36,6 +39,12 @@ public record Folder(ObjectStore store, String path) {
             } catch (BadObject ofSpare) {
                 // A damaged object shows that something was written, which a missing one does not.
                 throw fault.isMissing() && !ofSpare.isMissing() ? ofSpare : fault;
+            }
+        } catch (IOException failure) {
+            try {
+                return reading.from(spares());
+            } catch (IOException _) {
+                throw failure;
             }
         }
     }

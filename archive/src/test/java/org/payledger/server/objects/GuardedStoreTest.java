@@ -66,6 +66,16 @@ class GuardedStoreTest {
         assertThat(root.resolve("object")).doesNotExist();
     }
 
+    /** A month of log has over half a million names, of which most listings want only the last few. */
+    @Test
+    void aListingIsMovingWhileItPassesOverNames() throws IOException {
+        Files.createFile(Files.createDirectory(root.resolve("log")).resolve("1"));
+        try (var progress = new Progress()) {
+            assertThat(progress.during(() -> new DirectoryStore(root).list("log/", "2"))).isEmpty();
+            assertThat(progress.wasMade()).isTrue();
+        }
+    }
+
     private ObjectStore impatient() {
         return new GuardedStore(new DirectoryStore(root),
                 new GuardedStore.Limits(Duration.ofSeconds(2), Duration.ofSeconds(1), Duration.ZERO));

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -141,9 +143,21 @@ public final class Disk {
 
     /** A directory's entries, by name, without those that only a desktop or a file server wants. */
     public static List<Path> list(Path directory) throws IOException {
-        try (Stream<Path> entries = Files.list(directory)) {
-            return entries.filter(entry -> !LITTER.matcher(entry.getFileName().toString()).matches()).sorted().toList();
+        return list(directory, () -> {});
+    }
+
+    /** @param step is run as each name arrives */
+    public static List<Path> list(Path directory, FileFailures.Action step) throws IOException {
+        List<Path> found = new ArrayList<>();
+        try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory)) {
+            for (Path entry : entries) {
+                step.run();
+                if (!LITTER.matcher(entry.getFileName().toString()).matches()) found.add(entry);
+            }
+        } catch (DirectoryIteratorException e) {
+            throw e.getCause();
         }
+        return found.stream().sorted().toList();
     }
 
     /** The regular files at any depth, but for those that {@link #list} leaves out. */
