@@ -7,12 +7,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.payledger.runtime.Loop;
-import org.payledger.server.archive.Chunk;
 import org.payledger.server.archive.ClusterArchive;
 import org.payledger.server.archive.Extent;
 import org.payledger.server.archive.ShardArchive;
@@ -20,7 +18,7 @@ import org.payledger.server.cluster.Chore;
 
 /** Tells whether anybody still uploads a shard's log, as even an idle leader does. It belongs to the cluster's loop. */
 final class Silence {
-    private record Seen(long reach, long sinceNanos) {}
+    private record Seen(List<Extent> log, long sinceNanos) {}
 
     /** The first look counts as one, and the second may be a dead leader's write that has arrived late. */
     private static final int CHANGES_BORNE = 2;
@@ -39,11 +37,6 @@ final class Silence {
     static String refusal(int shard) {
         return "The archive of shard " + shard + " still gets uploads, so nodes that were taken for gone are serving."
                 + " Repair the network, or stop those nodes and give the command again";
-    }
-
-    /** A number that each upload raises, and damage can only lower. */
-    static long reachOf(List<Extent> extents) {
-        return extents.stream().map(Extent::last).filter(Objects::nonNull).mapToLong(Chunk.Head::last).sum();
     }
 
     /** Looks at a shard that has no leader, so that an order need not wait for the whole period. */
@@ -68,8 +61,8 @@ final class Silence {
     }
 
     private CompletableFuture<Seen> look(ClusterArchive archive, int shard) {
-        return loop.offload(Loop.Workers.URGENT, () -> reachOf(archive.shard(shard).survey()))
-                .thenApply(reach -> seen.merge(archive.shard(shard), new Seen(reach, loop.nanoTime()),
-                        (old, now) -> reach > old.reach ? now : new Seen(reach, old.sinceNanos)));
+        return loop.offload(Loop.Workers.URGENT, () -> archive.shard(shard).survey())
+                .thenApply(log -> seen.merge(archive.shard(shard), new Seen(log, loop.nanoTime()),
+                        (old, now) -> Extent.haveGrown(old.log, log) ? now : new Seen(log, old.sinceNanos)));
     }
 }
