@@ -9,3 +9,5 @@
 **Test.** `FolderTest`.
 
 **Cost.** During an outage, such a read fails only after two calls.
+
+**Still open.** The leader's check stops at such a copy without a word (`ChunkCopiesTest.aCopyThatGivesAReadErrorIsMended`). Overwriting it needs a way to tell a bad sector from an outage, above all for a spare, which is right where the copies differ. No fix was tried.

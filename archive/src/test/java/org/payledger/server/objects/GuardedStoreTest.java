@@ -1,6 +1,7 @@
 package org.payledger.server.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -9,10 +10,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.payledger.testkit.KnownIssue;
 
 /** A named pipe stands for a file on a dead mount, since opening it blocks until somebody writes to it. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -73,6 +76,24 @@ class GuardedStoreTest {
         try (var progress = new Progress()) {
             assertThat(progress.during(() -> new DirectoryStore(root).list("log/", "2"))).isEmpty();
             assertThat(progress.wasMade()).isTrue();
+        }
+    }
+
+    /** A few minutes of a hang leave as many calls behind. */
+    @Test
+    @KnownIssue(symptom = "the new mount.*does not answer")
+    void aNewMountIsTriedAtOnceAfterALongHang() throws Exception {
+        Path pipe = pipe("dead");
+        ObjectStore store = impatient();
+        store.create("origin", new byte[]{7});
+        try (var callers = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (int i = 0; i < 300; i++)
+                callers.submit(() -> store.read("dead"));
+        }
+        try {
+            assertThatCode(() -> store.read("origin")).as("the new mount").doesNotThrowAnyException();
+        } finally {
+            Files.write(pipe, new byte[0]);
         }
     }
 
