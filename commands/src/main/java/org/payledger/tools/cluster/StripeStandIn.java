@@ -35,7 +35,8 @@ public final class StripeStandIn {
         }
     }
 
-    private static synchronized String start() throws IOException {
+    /** Returns its address. */
+    public static synchronized String start() throws IOException {
         if (url == null) {
             var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/",
                     StripeStandIn::answer);

@@ -32,6 +32,7 @@ import org.payledger.ledger.protocol.Mended;
 import org.payledger.ledger.protocol.NewRow;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.protocol.UncheckedStop;
 import org.payledger.ledger.shard.state.RuleVersion;
 
 /**
@@ -346,6 +347,7 @@ final class JudgedStory extends LossStory {
         world.pass(World.LATEST_MICROS);
         sweep(2);
         int sweeps = sweepUntil(this::isSettled, 0);
+        confirmTheDateIfWritesWait();
         if (random.nextBoolean()) node.knownMap = world.map;
         openAccounts();
         latecomers.forEach(this::checkLatecomer);
@@ -357,6 +359,15 @@ final class JudgedStory extends LossStory {
         check();
         checkOpenings(latecomers.stream().map(AccountDefinition::id).toList());
         assertThat(isListed("STRANDED_SLOTS") || isListed("its key had")).as("a mending lists something").isFalse();
+    }
+
+    /** The mending had to end without this. Ledger time then follows the wrong clocks, which only such a seed has. */
+    private void confirmTheDateIfWritesWait() {
+        if (IntStream.range(0, shards).allMatch(shard -> world.lagMicros(shard) <= UncheckedStop.LONG_LEAP_MICROS))
+            return;
+        assertThat(mostClockError).as("the error of clocks whose date is unconfirmed")
+                .isGreaterThan(UncheckedStop.LONG_LEAP_MICROS);
+        world.await(gateway.confirmClocks());
     }
 
     /** Only the review may put a key off, and only one that has no result. */

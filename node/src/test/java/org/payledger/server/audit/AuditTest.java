@@ -8,6 +8,8 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -445,8 +447,10 @@ class AuditTest {
     @Test
     void keysThatOutliveTheirRetentionBecauseTheClusterWasOffAreChecked() {
         Recorded paid = submit("old", payment("c5"));
-        rig.ledger.stopFor(Duration.ofDays(40));
+        Duration stop = Duration.ofDays(40);
+        rig.ledger.stopFor(stop);
         rig.call(Gateway::snapshot);
+        rig.call(gateway -> gateway.advanceTime(ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now().plus(stop))));
         assertThat(submit("old", payment("c5")).id()).isEqualTo(paid.id());
         assertThat(rig.verify().keys()).isEqualTo(keys + 1);
         assertThat(verify()).isEmpty();

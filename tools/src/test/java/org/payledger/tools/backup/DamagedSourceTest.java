@@ -91,7 +91,8 @@ class DamagedSourceTest {
             piece = evict(old, makeHistory(old), "piece");
             await(old, "restorable_until");
         }
-        flipLastBit(piece);
+        // The node may have mended the spare before it stopped.
+        flipLastBit(SmallLedgers.withoutSpare(piece));
         for (Path next : List.of(root.resolve("next"), archive)) {
             TestCluster.Run refused = ledgers.restore("new", "--from", archive, "--archive", next);
             assertThat(refused.status()).as("%s", refused).isOne();

@@ -78,6 +78,7 @@ class EarlierHistoryTest {
     private static void assertServes(LocalCluster cluster, ReleaseArchive release) throws Exception {
         try {
             List<URI> urls = EarlierReleasesTest.startOnFreePorts(cluster);
+            EarlierReleasesTest.confirmTheDate(urls, cluster);
             LedgerClient ledger = EarlierReleasesTest.client(urls, cluster.apiKey());
             assertThat(ledger.balances(ledger.snapshot().asOf()))
                     .containsExactlyInAnyOrderElementsOf(release.balances());

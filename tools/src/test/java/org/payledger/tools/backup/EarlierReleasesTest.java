@@ -39,6 +39,7 @@ import org.payledger.server.auth.Secrets;
 import org.payledger.storage.files.Disk;
 import org.payledger.tools.cli.HttpClients;
 import org.payledger.tools.cluster.LocalCluster;
+import org.payledger.tools.cluster.StripeStandIn;
 import org.payledger.tools.cluster.TestCluster;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -73,6 +74,7 @@ class EarlierReleasesTest {
             List<URI> urls = startOnFreePorts(cluster);
             if (file.getFileName().toString().matches("0\\.[34]\\.0-stopped.zip"))
                 turnKeysOnAfterAnOldForcedQuorum(cluster, urls, archive);
+            confirmTheDate(urls, cluster);
             assertHolds(urls, archive.apiKey(), archive);
             Integer before = ROLLING.get(file.getFileName().toString().replaceFirst("-.*", ""));
             if (before != null) {
@@ -171,8 +173,9 @@ class EarlierReleasesTest {
         assertThat(TestCluster.command("restore", "--from", root.resolve("backups").toString(), "--dir",
                 root.resolve("restored").toString(), "127.0.0.1:" + LocalCluster.freePorts(2)).status()).isZero();
         try (TestCluster cluster = TestCluster.start(root.resolve("restored"))) {
-            assertHolds(cluster.nodes().urls(), cluster.nodes().apiKey(), archive);
             List<URI> urls = cluster.nodes().urls();
+            confirmTheDate(urls, cluster.nodes());
+            assertHolds(urls, cluster.nodes().apiKey(), archive);
             pay(urls, cluster.nodes().apiKey());
             assertThat(statusOf(urls, archive.apiKey())).as("it may have been revoked after the backup").isEqualTo(401);
             assertThat(cluster.run("keys", "list")).containsPattern("read-write +false");
@@ -207,6 +210,22 @@ class EarlierReleasesTest {
             client(urls, rescue).post("/v1/api_keys/" + ApiKey.idOf(Secrets.hash(key)) + "/enable", Map.of());
     }
 
+    /** The manual's step after a long stop of all machines, such as the one since the data was recorded. */
+    static void confirmTheDate(List<URI> urls, LocalCluster cluster) {
+        client(urls, cluster.apiKey()).snapshot();
+        TestCluster.Run confirmed = TestCluster.command("cluster", "advance-time", "--url", urls.getFirst().toString(),
+                "--dir", cluster.root().toString());
+        assertThat(confirmed.status()).as("%s", confirmed).isZero();
+    }
+
+    /** The changelog's step for a {@code stripe} section that has no key. */
+    private static void giveStripeAKey(Path config) throws IOException {
+        JsonNode json = Json.MAPPER.readTree(config);
+        if (json.get("stripe") instanceof ObjectNode stripe && !stripe.has("api_key"))
+            stripe.put("url", StripeStandIn.start()).put("api_key", StripeStandIn.API_KEY);
+        Json.MAPPER.writeValue(config, json);
+    }
+
     static List<URI> startOnFreePorts(LocalCluster cluster) throws IOException {
         int port = moveToFreePorts(cluster);
         for (int node : cluster.nodes())
@@ -219,6 +238,7 @@ class EarlierReleasesTest {
         List<Integer> nodes = cluster.nodes();
         int port = LocalCluster.freePorts(2 * nodes.size());
         for (int node : nodes) {
+            giveStripeAKey(cluster.directory(node).config());
             cluster.directory(node).editConfig(json -> {
                 ObjectNode overrides = json.put("http_listen", "127.0.0.1:" + (port + 2 * node))
                         .put("peer_listen", "127.0.0.1:" + (port + 2 * node + 1)).putObject("peer_overrides");

@@ -90,7 +90,9 @@ class EvictionAfterUpgradeTest {
         var cluster = new LocalCluster(root.resolve("cluster"));
         try {
             StripeStandIn.serve(cluster.root());
-            var node = new Node(cluster, EarlierReleasesTest.startOnFreePorts(cluster).getFirst());
+            List<URI> urls = EarlierReleasesTest.startOnFreePorts(cluster);
+            EarlierReleasesTest.confirmTheDate(urls, cluster);
+            var node = new Node(cluster, urls.getFirst());
             LedgerClient ledger = node.ledger();
             expected.recital.assertReadFrom(ledger);
             node.run("cluster", "finalize");
