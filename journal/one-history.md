@@ -7,7 +7,7 @@
 
 - An order watches the shard's log for 6 s, claims, waits 5 s, and reads again. It is declined, and withdraws its claim, if the log grew or another claim appeared. A restore that takes over does the same for the whole cluster.
 - Every node reads the claims every 4 s, and when it comes back. A replica that has been replaced [counts for no majority](bugs/blind-voter-revives-replaced-cluster.md). If it leads, it steps down and tells its followers not to stand.
-- An election with no sure voter reads the claims and the end of its own lineage's log, and waits if it cannot.
+- An election with no [sure majority](bugs/one-sure-voter-spares-the-archive.md) reads the claims and the end of its own lineage's log, and waits if it cannot.
 - A failure to read never stops a shard that runs, so there is no lease, and no payment waits.
 
 The design had been reviewed only by reading. These parts of it changed as it was built:
@@ -25,10 +25,10 @@ The design had been reviewed only by reading. These parts of it changed as it wa
 
 **Wrong guesses.** The watch first compared a shard's log across two archives, and took a move for an upload. On real processes, its two callers hid each upload from each other, so an order beside a live shard was neither declined nor obeyed. A claim first stayed once another order had merely seen it, and a seed of the losses then ran out of time, with every lost node back and barred. The file of `skip-archive` came back after a second loss of power, since its deletion was not synced.
 
-**Cost.** After a full stop, a shard is down for as long as its archive is, or until `skip-archive`. An order takes 5 s longer. If a survivor dies between its claim and its first entry, the shard needs another order even if all nodes return.
+**Cost.** After a full stop, or any election without a sure majority, a shard is down for as long as its archive is, or until `skip-archive`. An order takes 5 s longer. If a survivor dies between its claim and its first entry, the shard needs another order even if all nodes return.
 A survivor with no claim stops when it meets a rival's, until it is ordered again. Each node makes two listings every 4 s. Nothing is on a payment's path.
 
-**What remains.** A majority that cannot reach the archive, of which one never stopped, an operator's overruling, nodes of 0.6.0, and clusters with no archive. Only a lease would stop the first, and an outage of the archive would then stop every shard.
+**What remains.** A majority that cannot reach the archive and has kept running, an operator's overruling, nodes of 0.6.0, and clusters with no archive. Only a lease would stop the first, and an outage of the archive would then stop every shard.
 
 **Waits that claims do not end.** The first two were tried.
 

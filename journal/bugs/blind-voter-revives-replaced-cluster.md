@@ -27,3 +27,4 @@ for at most 3 s. An ordinary change of leader reads nothing.
 **What is left.** A node whose reading takes over 3 s counts until that reading ends (`TakenOverTest.returningNodesThatAreSlowToReadTheClaimElectNobody`).
 We tried abstaining until a reading succeeds. That test then passed, but `OneHistoryTest.anOutageOfTheArchiveStopsNoShardWhoseNodesRestartInTurn` failed, since a restarted node never counted again. So it was undone.
 Until an answer comes, a slow archive and one that is down look the same, and any longer wait only moves the limit.
+That test was [later closed](one-sure-voter-spares-the-archive.md) by making the election wait, and not the voter.

@@ -49,11 +49,10 @@ public interface Arbiter {
     }
 
     /**
-     * Why this node's replica must not be elected, as part of a sentence for an operator. It does not fail.
-     *
-     * @param hasSureVoter whether a voter has run all along, so that a record which cannot be read is no objection
+     * Why this node's replica must not be elected without a sure majority, as part of a sentence for an operator. It does not
+     * fail: a record that cannot be read is an objection.
      */
-    default CompletableFuture<Optional<String>> objectionToElecting(int group, History history, boolean hasSureVoter) {
+    default CompletableFuture<Optional<String>> objectionToElecting(int group, History history) {
         return CompletableFuture.completedFuture(Optional.empty());
     }
 

@@ -66,12 +66,15 @@ final class Candidate implements Role {
             raft.lead(roster, granted);
     }
 
-    /** Short of that, the sure voters may all be behind, and the others' disks may have gone back. */
+    /**
+     * Short of that, the sure voters may all be behind, and the others may have been replaced or had their disks put back. A
+     * voter that is away vouches for nothing.
+     */
     private boolean hasSureMajority() {
         Membership members = raft.log.members();
         long sure = granted.entrySet().stream().filter(vote -> vote.getValue().trust() == Trust.SURE
                 && members.voters().contains(vote.getKey()) && !members.benched().contains(vote.getKey())).count();
-        return sure > 0 && sure + members.away().size() > members.voters().size() / 2;
+        return sure > members.voters().size() / 2;
     }
 
     /** One shows that no quorum has been forced, since an order leaves each voter stopped or unsure. */

@@ -89,19 +89,16 @@ final class Lookout {
                         .thenAccept(answer -> found.put(node, Wire.LINEAGES.read(new Decoder(answer)))))
                 .toArray(CompletableFuture<?>[]::new)).exceptionally(_ -> null);
         answers.thenCompose(
-                _ -> site.roster().arbiter().objectionToElecting(site.group(), historyOf(run.lineage), isBrief))
+                _ -> site.roster().arbiter().objectionToElecting(site.group(), historyOf(run.lineage)))
                 .thenAcceptAsync(objected -> run.handle(() -> {
                     asking = false;
                     objection = objected.orElse(bars.contains(Bar.ADOPTED) ? ADOPTED : null);
                     if (objection != null) askAt = now + site.timing().solitude();
                     found.values().removeIf(theirs -> !isRival(theirs, run.lineage));
                     rivals = List.copyOf(found.keySet());
-                    if (isBrief) {
-                        if (objection == null) raft.glanced();
-                    } else if (objection == null && rivals.isEmpty() && generation == site.witness().generation()
-                            && asked.containsAll(audience(run))) {
-                        raft.allowUnsureVotes();
-                    }
+                    if (objection != null || generation != site.witness().generation()) return;
+                    if (isBrief) raft.glanced();
+                    else if (rivals.isEmpty() && asked.containsAll(audience(run))) raft.allowUnsureVotes();
                 }), site.loop());
     }
 

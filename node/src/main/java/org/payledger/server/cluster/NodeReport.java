@@ -99,6 +99,9 @@ public record NodeReport(int node, String version, ClusterVersions supports, boo
             @Since(value = 5, ignorable = true) @Nullable Integer forcedQuorums,
             @Since(value = 6, ignorable = true) @Nullable List<Integer> benched,
             @Since(value = 6, ignorable = true) @Nullable List<Integer> unheard) {
+        /** How the problem begins of a replica that has the votes to be elected, but cannot read the archive. */
+        public static final String WAITS_FOR_ARCHIVE = "it waits for the archive";
+
         private static final String UNCOMPARED = "it is a new copy, and has yet to be compared with the other replicas";
 
         /** The shard may not outlast another replica's loss yet, so a follower does not count as caught up. */
@@ -110,6 +113,10 @@ public record NodeReport(int node, String version, ClusterVersions supports, boo
 
         boolean awaitsComparison() {
             return UNCOMPARED.equals(problem);
+        }
+
+        boolean waitsForArchive() {
+            return problem != null && problem.contains(WAITS_FOR_ARCHIVE);
         }
 
         boolean hears(int voter) {

@@ -5,14 +5,14 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Arbiter;
@@ -31,6 +31,7 @@ import org.payledger.server.archive.TakeOver;
 import org.payledger.server.cluster.Chore;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Maps;
+import org.payledger.server.cluster.NodeReport;
 import org.payledger.server.host.Hosts;
 import org.payledger.server.host.ShardHost;
 import org.slf4j.Logger;
@@ -38,11 +39,14 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Holds this node's replicas to the archive's {@link Claims}. A shard that runs is stopped only by what has been read, and never by
- * a failure to read. An election with no sure voter waits until it has read them. It belongs to the cluster's loop.
+ * a failure to read. An election with no sure majority waits until it has read them. It belongs to the cluster's loop.
  */
 final class Arbitration implements Arbiter {
-    /** @param ends one for each stretch */
-    private record Reading(List<LastState> ends, Claims claims) {
+    /**
+     * @param ends one for each stretch
+     * @param listedNanos when the claims were asked for
+     */
+    private record Reading(List<LastState> ends, Claims claims, long listedNanos) {
         @Nullable
         LastState endOf(History history) {
             return LastState.furthestOf(history, ends).orElse(null);
@@ -54,6 +58,8 @@ final class Arbitration implements Arbiter {
 
     private static final Logger LOG = LoggerFactory.getLogger(Arbitration.class);
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
+    /** An older listing allows no election, since a claim may have been made while its answer hung or the node was paused. */
+    private static final long OLDEST_LISTING_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private static final String WENT_BACK = "the archive holds entries that no replica has, so the shard's disks have gone"
             + " back in time. Bring the later disks back, or run `payledger cluster force-quorum` on this node, which"
@@ -69,9 +75,7 @@ final class Arbitration implements Arbiter {
     private final LateAnswers<String, Reading> readings;
     private final LateAnswers<Comparison, Boolean> comparisons;
 
-    /** The claims that this node's replicas have held or withdrawn, which count even if the archive loses them or is moved. */
-    private final Set<String> held = new HashSet<>();
-    private volatile Claims known = Claims.NONE;
+    private final KnownClaims known = new KnownClaims();
     /** The reading for replicas that come back, and whether it succeeded in time. */
     private CompletableFuture<?> refreshing = Chore.DONE;
     private CompletableFuture<Boolean> refreshed = completedFuture(false);
@@ -106,7 +110,7 @@ final class Arbitration implements Arbiter {
     @Override
     public Claim claimOf(int group, long lineageId) {
         if (maps.current().archive() == null) return Claim.NOT_KEPT;
-        List<History> all = known.of(group);
+        List<History> all = known.current().of(group);
         if (all.stream().noneMatch(each -> each.id() == lineageId)) return Claim.UNSEEN;
         return all.getLast().id() == lineageId ? Claim.LATEST : Claim.SUPERSEDED;
     }
@@ -131,7 +135,7 @@ final class Arbitration implements Arbiter {
         if (settings == null) return Chore.DONE;
         return Chore.DONE.thenComposeAsync(_ -> {
             if (refreshing.isDone()) {
-                refreshing = readClaims(settings, map).thenAccept(this::learn);
+                refreshing = readClaims(settings, map);
                 refreshed = briefly(refreshing, settings).handle((_, failure) -> failure == null);
             }
             return refreshed;
@@ -152,22 +156,22 @@ final class Arbitration implements Arbiter {
     }
 
     @Override
-    public CompletableFuture<Optional<String>> objectionToElecting(int group, History history, boolean hasSureVoter) {
+    public CompletableFuture<Optional<String>> objectionToElecting(int group, History history) {
         ClusterMap map = maps.current();
         ArchiveSettings settings = map.archive();
         if (settings == null) return completedFuture(Optional.empty());
         return Chore.DONE.thenComposeAsync(_ -> read(group, settings, map), loop).thenComposeAsync(reading -> {
-            learn(reading.claims);
+            if (loop.nanoTime() - reading.listedNanos > OLDEST_LISTING_NANOS)
+                return CompletableFuture.failedFuture(new IOException(settings.location() + " answers too slowly"));
             Optional<String> objection = objectionOfClaims(group, history, settings);
             return objection.isPresent()
                     ? completedFuture(objection)
                     : objectionOfLog(group, reading.endOf(history), settings);
-        }, loop).exceptionallyComposeAsync(failure -> (hasSureVoter
-                ? completedFuture(true)
-                : mayDoWithout(group, settings))
+        }, loop).exceptionallyComposeAsync(failure -> mayDoWithout(group, settings)
                 .thenApply(may -> objectionOfClaims(group, history, settings).or(() -> may
                         ? Optional.empty()
-                        : Optional.of("it waits for the archive, which alone can show that the shard has not gone on"
+                        : Optional.of(NodeReport.Replica.WAITS_FOR_ARCHIVE
+                                + ", which alone can show that the shard has not gone on"
                                 + " elsewhere: " + Destination.reasonOf(failure) + ". Put that right. If no quorum was"
                                 + " forced, no cluster restored and no disk put back since it last served, you can run"
                                 + " `payledger cluster skip-archive` on this node. If the archive is lost for good, do that"
@@ -188,7 +192,6 @@ final class Arbitration implements Arbiter {
                 .whenComplete((claims, _) -> {
                     polling = false;
                     if (claims == null) return;
-                    learn(claims);
                     hosts.all().forEach(host -> enforce(host, claims, destination));
                 });
     }
@@ -226,10 +229,10 @@ final class Arbitration implements Arbiter {
     private void enforce(ShardHost host, Claims stored, Destination destination) {
         int shard = host.number();
         History history = host.replica().appliedLog().history();
-        if (!known.admit(shard, history)) {
+        if (!known.current().admit(shard, history)) {
             suspend(host, history, "another history has claimed it");
         } else if (stored.of(shard).contains(history)) {
-            held.add(Claims.nameOf(shard, history));
+            known.hold(Claims.nameOf(shard, history));
         } else if (history.forcedQuorums() > 0 && host.leads()) {
             destination.write(_ -> {
                 Claims.make(destination.archive, Claims.nameOf(shard, history));
@@ -247,27 +250,23 @@ final class Arbitration implements Arbiter {
     }
 
     private void withdrawn(String name) {
-        held.add(Claims.withdrawalOf(name));
-        learn(known);
+        known.hold(Claims.withdrawalOf(name));
     }
 
     /** Completes with the time as of which a restore took over, if this node has read that one has. */
     CompletableFuture<OptionalLong> takenOverAsOf() {
         ClusterMap map = maps.current();
         ArchiveSettings settings = map.archive();
-        return settings == null || known.successor().isEmpty()
+        return settings == null || known.current().successor().isEmpty()
                 ? completedFuture(OptionalLong.empty())
                 : loop.offload(Loop.Workers.URGENT,
                         () -> TakeOver.reachOf(check.trailFrom(settings.location(), map).archives().getLast()));
     }
 
-    private void learn(Claims stored) {
-        known = stored.and(new Claims(held));
-    }
-
     private Optional<String> objectionOfClaims(int shard, History history, ArchiveSettings settings) {
-        if (known.admit(shard, history)) return Optional.empty();
-        return Optional.of("the archive shows that " + known.successor()
+        Claims claims = known.current();
+        if (claims.admit(shard, history)) return Optional.empty();
+        return Optional.of("the archive shows that " + claims.successor()
                 .map(cluster -> takenOver(check.at(settings.location()), cluster))
                 .orElse("a forced quorum has claimed the shard for another copy. Let this node reach that survivor."
                         + " If it is gone, or was given up for this copy, or its order came to nothing, run"
@@ -283,18 +282,28 @@ final class Arbitration implements Arbiter {
     }
 
     private CompletableFuture<Reading> read(int shard, ArchiveSettings settings, ClusterMap map) {
-        return readings.await(shard, settings.location(), () -> loop.offload(Loop.Workers.URGENT, () -> {
+        return readings.await(shard, settings.location(), () -> learnFrom(() -> {
             ArchiveCheck.Trail trail = check.trailFrom(settings.location(), map);
             if (settings.identity() != null) trail.requireOwn();
             List<LastState> ends = new ArrayList<>();
             for (ClusterArchive archive : trail.archives())
                 ends.addAll(LastState.ofEachStretch(archive.shard(shard)));
-            return new Reading(ends, claimsAlong(trail));
-        }), reading -> briefly(reading, settings));
+            long listedNanos = loop.nanoTime();
+            return new Reading(ends, claimsAlong(trail), listedNanos);
+        }, Reading::claims), reading -> briefly(reading, settings));
     }
 
     private CompletableFuture<Claims> readClaims(ArchiveSettings settings, ClusterMap map) {
-        return loop.offload(Loop.Workers.URGENT, () -> claimsAlong(check.trailFrom(settings.location(), map)));
+        return learnFrom(() -> claimsAlong(check.trailFrom(settings.location(), map)), claims -> claims);
+    }
+
+    /** Each listing is learned once, when it arrives, whether or not anything still waits for it. */
+    private <T> CompletableFuture<T> learnFrom(Callable<T> listing, Function<T, Claims> claimsOf) {
+        long beganNanos = loop.nanoTime();
+        return loop.offload(Loop.Workers.URGENT, listing).thenApply(answer -> {
+            known.learn(claimsOf.apply(answer), beganNanos, loop.nanoTime());
+            return answer;
+        });
     }
 
     private <T> CompletableFuture<T> briefly(CompletableFuture<T> reading, ArchiveSettings settings) {

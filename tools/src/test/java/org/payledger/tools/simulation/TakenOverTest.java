@@ -11,7 +11,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.server.archive.Claims;
 import org.payledger.server.archive.TakeOver;
 import org.payledger.server.objects.Location;
-import org.payledger.testkit.KnownIssue;
 
 /** A cluster that a restore has claimed serves no more. */
 final class TakenOverTest extends ArchivedShard {
@@ -116,7 +115,6 @@ final class TakenOverTest extends ArchivedShard {
 
     /** The simulated store takes no time, so here it fails for as long as a slow one would keep its answer back. */
     @Test
-    @KnownIssue(symptom = "\\[a leader\\] Expecting value to be false")
     void returningNodesThatAreSlowToReadTheClaimElectNobody() throws IOException {
         cluster.ids().forEach(id -> archive.bucket.failing.put(id, 1.0));
         script.runFor(1);

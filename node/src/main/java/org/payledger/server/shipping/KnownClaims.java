@@ -1,0 +1,37 @@
+package org.payledger.server.shipping;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.payledger.server.archive.Claims;
+
+/**
+ * What a node knows of the archive's claims, from listings that may overlap. Of two that do, either may show the later state. So
+ * every listing adds its names, and only one that began after a name was last seen shows that it has been deleted. One thread
+ * changes it, and any may read it.
+ */
+final class KnownClaims {
+    private final Map<String, Long> seenNanos = new HashMap<>();
+    private final Set<String> held = new HashSet<>();
+    private volatile Claims current = Claims.NONE;
+
+    Claims current() {
+        return current;
+    }
+
+    void learn(Claims listed, long beganNanos, long endedNanos) {
+        seenNanos.values().removeIf(seen -> seen - beganNanos < 0);
+        listed.names().forEach(name -> seenNanos.put(name, endedNanos));
+        publish();
+    }
+
+    /** For a claim that this node's replica has held or withdrawn, which counts even if the archive loses it or is moved. */
+    void hold(String name) {
+        if (held.add(name)) publish();
+    }
+
+    private void publish() {
+        current = new Claims(Set.copyOf(seenNanos.keySet())).and(new Claims(held));
+    }
+}
