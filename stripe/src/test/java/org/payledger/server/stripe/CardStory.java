@@ -88,6 +88,9 @@ final class CardStory {
     private long releasedAt;
     /** The charges of which no event has named the sale. */
     private final Set<String> unplaced = new HashSet<>();
+    /** The largest total in the events so far, which is all that the ledger can know until it looks something up. */
+    private long captured;
+    private volatile boolean wasLookedUp;
 
     CardStory(StripeRig rig, long seed, String key, Set<Twist> twists) {
         this.rig = rig;
@@ -296,6 +299,9 @@ final class CardStory {
                             && !object.path("captured").asBoolean();
                     if (namesSale && (sold || !isAuthorisation)) unplaced.remove(id);
                     announced.add(id);
+                    captured = Math.max(captured, object.path("amount_received").asLong(0));
+                    if (object.path("status").asString().equals("succeeded"))
+                        captured = Math.max(captured, object.path("amount_captured").asLong(0));
                 });
         steps.addAll(Collections.nCopies(random.nextInt(6) == 0 ? 2 : 1, step));
     }
@@ -309,6 +315,10 @@ final class CardStory {
     /** Returns the payment's status, and what each seller has had. */
     List<Object> play(RandomGenerator order) {
         thin = has(Twist.THIN_EVENTS);
+        rig.answers = query -> {
+            wasLookedUp = true;
+            return rig.account.answer(query);
+        };
         if (order.nextBoolean()) steps.add(new Step("keys expire", this::isPlaced, rig::expireKeys));
         Collections.shuffle(steps, order);
         while (!steps.isEmpty()) {
@@ -317,7 +327,7 @@ final class CardStory {
             told.add(step.name);
             step.action.run();
             if (!payOut()) continue;
-            long most = sale.intent.getAmountReceived();
+            long most = wasLookedUp ? sale.intent.getAmountReceived() : captured;
             assertThat(paidOut.values().stream().mapToLong(Long::longValue).sum()).as("the payouts of %s", this)
                     .isLessThanOrEqualTo(most);
             // A request may move a refund to a seller who has been paid out, and who then owes it.

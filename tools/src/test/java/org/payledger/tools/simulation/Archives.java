@@ -6,6 +6,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -49,6 +51,7 @@ final class Archives {
     private final Set<String> damaged;
     /** For each deleted chunk, a name that is later than all its entries: the next chunk's, if there was one. */
     private final Map<String, String> deleted = new TreeMap<>();
+    private final Set<String> hitOnce = new HashSet<>();
     private boolean isSet;
     /** By how many quorums had been forced, the first point that the archive could restore then. */
     private final Map<Integer, RestorePoint> restorable = new TreeMap<>();
@@ -264,6 +267,7 @@ final class Archives {
         if (eras != null) eras.tick();
         if (hasFaults && !isCalm && random.nextInt(6) == 0) strike();
         if (damages && random.nextInt(8) == 0) damage();
+        if (hasFaults && !damages) perhapsDamageOneCopy();
         cluster.scheduler.after(Duration.ofMillis(random.nextInt(1500)), this::tick);
     }
 
@@ -306,6 +310,22 @@ final class Archives {
         } else {
             bucket.store.flipBit(name, random);
         }
+    }
+
+    /** The other copy stays sound, so this excuses nothing. It has its own draws, which leaves those of the other faults alone. */
+    private void perhapsDamageOneCopy() {
+        var own = new SplittableRandom(cluster.scheduler.nowNanos());
+        List<String> chunks = bucket.store.chunks();
+        if (chunks.isEmpty() || own.nextInt(4) != 0) return;
+        String chunk = chunks.get(own.nextInt(chunks.size()));
+        SimulatedStore.Stored first = Objects.requireNonNull(bucket.store.objects.get(chunk));
+        SimulatedStore.Stored spare = bucket.store.objects.get(Eras.spareOf(chunk));
+        if (spare == null || !Arrays.equals(first.bytes(), spare.bytes()) || !hitOnce.add(chunk)) return;
+        String copy = own.nextBoolean() ? chunk : Eras.spareOf(chunk);
+        cluster.diary.note("FAULT: only the copy " + copy + " is damaged");
+        if (own.nextBoolean()) bucket.store.objects.remove(copy);
+        else
+            bucket.store.flipBit(copy, own);
     }
 
     private void checkStatus() {

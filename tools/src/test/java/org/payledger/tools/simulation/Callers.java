@@ -195,8 +195,8 @@ final class Callers implements Caller {
             asOperator(Gateway::endResending);
         }
         if (why.contains("the date is unconfirmed")) {
-            ledger.diary().require(ledger.mayLackMonotonicClocks() || ledger.haveClocksBeenSet(),
-                    "Only reboots and wrong clocks leave the date unconfirmed", () -> why);
+            ledger.diary().require(ledger.mayHaveLeapt(),
+                    "Only a long stop or clocks that were set far ahead leave the date unconfirmed", () -> why);
         } else if (why.contains("cluster advance-time")) {
             ledger.diary().require(ledger.mayLackMonotonicClocks(), "Only reboots need a check of the clocks",
                     () -> why);

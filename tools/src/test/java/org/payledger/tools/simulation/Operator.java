@@ -31,6 +31,7 @@ final class Operator {
     private int nextName;
     private int shards;
     private int unfinished;
+    private int unfinishedJoins;
     private int cutOffs;
 
     Operator(Cluster cluster, Traffic traffic) {
@@ -48,7 +49,9 @@ final class Operator {
         Integer replaces = random.nextInt(3) == 0 ? random.nextInt(cluster.plan.nodes()) : null;
         Consumer<ClusterMap> setUp = map -> memberOf(map, name).ifPresent(member -> cluster.setUp(member, map));
         if (replaces == null && name % 2 == 0 && cluster.map().clusterVersion() == NEWEST) {
-            give(node -> join(node, name), setUp);
+            int before = unfinished;
+            give(node -> join(node, name), setUp.andThen(_ -> unfinishedJoins--));
+            unfinishedJoins += unfinished - before;
         } else {
             // A late repeat would add the address anew if its node had been drained meanwhile.
             command(map -> memberOf(map, name).isPresent() ? map : cluster.adding(map, name, replaces), setUp);
@@ -100,7 +103,7 @@ final class Operator {
 
     void finish() {
         // No join token is judged while a jump of the clocks is in doubt, so the time for progress starts after that.
-        cluster.await(() -> unfinished == 0 || cluster.running().stream()
+        cluster.await(() -> unfinishedJoins == 0 || cluster.running().stream()
                 .noneMatch(process -> process.node().clock().jumpMicros() > 0), LONGEST_DOUBT);
         cluster.demand("the operator's commands", () -> unfinished == 0);
     }

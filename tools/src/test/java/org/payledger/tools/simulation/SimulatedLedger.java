@@ -60,8 +60,8 @@ interface SimulatedLedger {
         return true;
     }
 
-    /** Whether most of a shard's clocks may have been set to another date. */
-    default boolean haveClocksBeenSet() {
+    /** Whether a shard's clocks may have leapt by ten minutes that no monotonic clock saw. */
+    default boolean mayHaveLeapt() {
         return true;
     }
 }

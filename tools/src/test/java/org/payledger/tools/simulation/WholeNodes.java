@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.protocol.UncheckedStop;
 import org.payledger.server.http.Lane;
 import org.payledger.simulator.Machine;
 import org.payledger.simulator.Scheduler;
@@ -123,8 +124,11 @@ record WholeNodes(Cluster cluster) implements SimulatedLedger {
     }
 
     @Override
-    public boolean haveClocksBeenSet() {
-        return cluster.ids().stream().filter(id -> !cluster.machine(id).shifts().isEmpty())
-                .count() > cluster.plan.replicas() / 2;
+    public boolean mayHaveLeapt() {
+        long far = UncheckedStop.LONG_LEAP_MICROS * 1000;
+        long setAhead = cluster.ids().stream().filter(id -> cluster.machine(id).shifts().stream()
+                .mapToLong(shift -> Math.max(0, shift.by().toNanos())).sum() >= far).count();
+        return setAhead > cluster.plan.replicas() / 2
+                || (mayLackMonotonicClocks() && (setAhead > 0 || cluster.scheduler.nowNanos() >= far));
     }
 }
