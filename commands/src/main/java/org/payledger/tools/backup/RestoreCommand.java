@@ -55,6 +55,9 @@ public final class RestoreCommand implements Callable<Integer> {
     @Option(names = "--take-over", description = "Make the new cluster the ledger. The old one must have stopped, and its archive keeps it from serving again.")
     private boolean takesOver;
 
+    @Option(names = "--accept-loss-after", paramLabel = "TIME", converter = org.payledger.tools.cli.Times.class, description = "Take over only if the source reaches this time, and lose whatever the ledger did after the source's end. A takeover needs this or --as-of.")
+    private @Nullable Instant acceptedLossAfter;
+
     @Option(names = "--copy", description = "Make a copy, as for a drill, and leave the ledger as it is. This is the default on loopback.")
     private boolean copies;
 
@@ -99,6 +102,7 @@ public final class RestoreCommand implements Callable<Integer> {
         if (!takesOver) return write(found, directory, empty, sites);
 
         if (directory.holdsCluster()) throw new CommandFailure(dir + " already holds a cluster");
+        requireAcceptedLoss(point);
         try (var predecessors = new Predecessors(found, empty)) {
             try {
                 predecessors.claim(asOf == null, isOldClusterGone, err::println);
@@ -116,6 +120,28 @@ public final class RestoreCommand implements Callable<Integer> {
         }
         if (isOldClusterGone && !takesOver)
             throw new CommandFailure("--old-cluster-is-gone needs --take-over", ExitCode.USAGE);
+        if (acceptedLossAfter != null && !takesOver)
+            throw new CommandFailure("--accept-loss-after needs --take-over", ExitCode.USAGE);
+    }
+
+    /**
+     * An archive that the cluster left without a note, or that was put back in time, looks like that of a cluster which died at
+     * its end. Only the operator knows when the ledger stopped, and {@code --as-of} already says what may be lost.
+     */
+    private void requireAcceptedLoss(RestorePoint point) {
+        String end = Times.format(point.timeMicros());
+        boolean isAccepted = acceptedLossAfter == null
+                ? asOf != null
+                : !acceptedLossAfter.isAfter(Instant.EPOCH.plus(point.timeMicros(), ChronoUnit.MICROS));
+        String reach = "What is to be restored from " + from.text() + " ends at " + end + ".";
+        if (!isAccepted) {
+            throw new CommandFailure("nothing has been claimed or written. " + reach
+                    + (acceptedLossAfter == null ? "" : " That is before " + acceptedLossAfter + ".")
+                    + " If the old cluster served for longer, its archive may have been moved, cut off or put back in"
+                    + " time, so look for one that reaches further. To lose whatever came later, give"
+                    + " --accept-loss-after " + end);
+        }
+        spec.commandLine().getErr().println(reach);
     }
 
     private int write(RestoreSource.Found found, ClusterDirectory directory, ClusterMap empty, List<Site> sites)

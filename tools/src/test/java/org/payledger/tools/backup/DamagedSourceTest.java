@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -150,19 +151,80 @@ class DamagedSourceTest {
     }
 
     @Test
-    @KnownIssue(symptom = "the exit code] expected: 1 but was: 0")
-    void aRestoreLearnsOfAMoveThatLeftNoNote() throws Exception {
+    void aTakeoverAfterAMoveThatLeftNoNoteIsRefusedUntilItFindsTheNextArchive() throws Exception {
         Path folder;
+        Path next = root.resolve("next");
+        Instant served;
         try (TestCluster old = ledgers.startNew("old")) {
             folder = ledgers.folderOf(old);
             await(old, "restorable_until");
-            old.run("cluster", "archive", root.resolve("next").toString());
-            open(old, "late");
+            old.run("cluster", "archive", next.toString());
             await(old, "restorable_until");
+            served = openAndArchive(old, "late");
         }
         // As if the archive had been down.
         Disk.deleteTree(folder.resolve("moves"));
-        assertThat(ledgers.restore("new", "--from", archive).status()).as("the exit code").isEqualTo(1);
+
+        assertThat(refusedEnd()).isBefore(served);
+        assertThat(refusedEnd("--accept-loss-after=" + served)).isBefore(served);
+        TestCluster.Run done = ledgers.restoreAsGiven("new", "--take-over", "--from", next,
+                "--accept-loss-after=" + served);
+        assertThat(done.status()).as("%s", done).isZero();
+        try (TestCluster restored = ledgers.start("new")) {
+            assertThat(has(restored, "late")).isTrue();
+        }
+    }
+
+    /** It is then byte for byte the archive of a cluster that died at that time. */
+    @Test
+    void aTakeoverFromAnArchiveThatWentBackInTimeIsRefusedUntilTheLossIsAccepted() throws Exception {
+        try (LocalCluster nodes = ledgers.startNew("old").nodes()) {
+            openAndArchive(new TestCluster(nodes), "early");
+        }
+        Path earlier = root.resolve("earlier");
+        for (Path file : Disk.filesUnder(archive)) {
+            Path copy = earlier.resolve(archive.relativize(file));
+            Files.copy(file, Files.createDirectories(copy.getParent()).resolve(copy.getFileName()));
+        }
+        Instant served;
+        try (TestCluster old = ledgers.start("old")) {
+            served = openAndArchive(old, "late");
+        }
+        Disk.deleteTree(archive);
+        Files.move(earlier, archive);
+
+        Instant end = refusedEnd();
+        assertThat(end).isBefore(served);
+        assertThat(refusedEnd("--accept-loss-after=" + end.plusNanos(1000))).isEqualTo(end);
+        assertThat(ledgers.restoreAsGiven("new", "--from", archive, "--accept-loss-after", end).err())
+                .contains("needs --take-over");
+        TestCluster.Run done = ledgers.restoreAsGiven("new", "--take-over", "--from", archive, "--accept-loss-after",
+                end);
+        assertThat(done.status()).as("%s", done).isZero();
+        assertThat(done.err()).contains("ends at");
+        try (TestCluster restored = ledgers.start("new")) {
+            assertThat(List.of(has(restored, "early"), has(restored, "late"))).containsExactly(true, false);
+        }
+    }
+
+    /** Returns a time at which the cluster had the account. */
+    private static Instant openAndArchive(TestCluster cluster, String account) throws InterruptedException {
+        open(cluster, account);
+        Instant time = cluster.client().build().snapshot().asOf();
+        await(cluster, "restorable_until", time);
+        return time;
+    }
+
+    /** Returns the time that a takeover offers, which must be refused and leave no trace. */
+    private Instant refusedEnd(String... options) throws IOException {
+        TestCluster.Run run = ledgers.restoreAsGiven("new",
+                Stream.concat(Stream.of("--take-over", "--from", archive), Stream.of(options)).toArray());
+        assertThat(run.status()).as("%s", run).isOne();
+        assertThat(root.resolve("new")).doesNotExist();
+        assertThat(find(archive, "/claims/.*")).isEmpty();
+        String end = run.err().strip().replaceFirst("(?s).*--accept-loss-after ", "");
+        assertThat(run.err()).contains("ends at " + end);
+        return Instant.parse(end);
     }
 
     private TestCluster startWithShortKeys() throws IOException, InterruptedException {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.payledger.client.LedgerClient;
@@ -35,7 +36,14 @@ record SmallLedgers(Path root) {
         return TestCluster.start(root.resolve(name));
     }
 
+    /** A takeover that names no time accepts any loss, so that only the command's other checks can refuse it. */
     TestCluster.Run restore(String name, Object... options) throws IOException {
+        List<Object> line = new ArrayList<>(List.of(options));
+        if (line.contains("--take-over") && !line.contains("--as-of")) line.add("--accept-loss-after=1970-01-01");
+        return restoreAsGiven(name, line.toArray());
+    }
+
+    TestCluster.Run restoreAsGiven(String name, Object... options) throws IOException {
         return write("restore", name, options);
     }
 

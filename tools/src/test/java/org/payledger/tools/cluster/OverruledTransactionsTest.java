@@ -91,7 +91,8 @@ class OverruledTransactionsTest {
                     .parse(status.at("/archive/restorable_until").stringValue(Instant.EPOCH.toString()))
                     .isAfter(later));
             cluster.nodes().stop(0);
-            assertThat(TestCluster.command("restore", "--take-over", "--from", archive.toString(), "--dir",
+            assertThat(TestCluster.command("restore", "--take-over", "--accept-loss-after=1970-01-01", "--from",
+                    archive.toString(), "--dir",
                     dir.resolve("newer").toString(), "127.0.0.1:" + LocalCluster.freePorts(2)).status()).isZero();
             cluster.nodes().start(0);
             for (int left = 300; left > 0 && Files.exists(list); left--)
@@ -147,8 +148,10 @@ class OverruledTransactionsTest {
     }
 
     private static TestCluster.Run takeOver(Path dir, Path archive, String... options) throws IOException {
-        return TestCluster.command(Stream.concat(Stream.of("restore", "--take-over", "--from", archive.toString(),
-                "--dir", dir.resolve("new").toString(), "127.0.0.1:" + LocalCluster.freePorts(2)), Stream.of(options))
+        return TestCluster.command(Stream.concat(
+                Stream.of("restore", "--take-over", "--accept-loss-after=1970-01-01", "--from", archive.toString(),
+                        "--dir", dir.resolve("new").toString(), "127.0.0.1:" + LocalCluster.freePorts(2)),
+                Stream.of(options))
                 .toArray(String[]::new));
     }
 

@@ -252,20 +252,6 @@ final class ArchiveRepairTest {
         assertThat(archive.problems()).isEmpty();
     }
 
-    /** It is then byte for byte the archive of a cluster that died at that time. */
-    @Test
-    @KnownIssue(symptom = "what is missing")
-    void aRestoreNoticesThatTheWholeArchiveWentBackInTime() throws IOException {
-        archive.depositAndShip();
-        var earlier = new TreeMap<>(archive.store.objects);
-        archive.script.runFor(90);
-        archive.script.kill(0, 1, 2);
-        archive.store.objects.clear();
-        archive.store.objects.putAll(earlier);
-
-        assertThat(archive.planner().latest().missing()).as("what is missing").isPresent();
-    }
-
     @ParameterizedTest
     @ValueSource(strings = {".piece", ".volume"})
     void aLostObjectComesBackWithNoOtherArchive(String kind) {
