@@ -226,8 +226,8 @@ public final class ClusterCommand {
             @Option(names = "--accept-data-loss", required = true, description = "Says that the other replicas will never run again.") boolean accepted,
             @Option(names = "--gone", split = ",", paramLabel = "NODE", description = "Nodes whose machines do not answer, and that you know to be down for good.") @Nullable List<Integer> gone,
             @Option(names = "--map", paramLabel = "FILE", description = "A fresh copy of the cluster-map.json beside cluster.json. Default: the one beside D.") @Nullable Path map,
-            @Option(names = "--archive", paramLabel = "LOCATION", description = "The cluster's present archive, or `none` to do without one and lose what only it holds. Default: as cluster-map.json says.") @Nullable String archive,
-            @Option(names = "--prefer", paramLabel = "replica|archive", description = "The copy that served last. Give it only if the command asks.") ArchiveTerms.@Nullable Preference preference,
+            @Option(names = "--archive", paramLabel = "LOCATION", description = "The cluster's present archive, or `none` to do without one and lose what only it holds. It must be given, since a map may be old.") @Nullable String archive,
+            @Option(names = "--prefer", paramLabel = "replica|archive", description = "The copy that served last. Give it only if the command asks, and with one shard.") ArchiveTerms.@Nullable Preference preference,
             @Parameters(arity = "1..*", paramLabel = "SHARD") List<Integer> shards)
             throws IOException, InterruptedException {
         if (!accepted) throw new CommandFailure("give --accept-data-loss");

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Consensus;
 import org.payledger.consensus.ForceOrder;
 import org.payledger.net.Address;
+import org.payledger.server.archive.ArchiveSettings;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Maps;
 import org.payledger.server.cluster.Member;
@@ -30,6 +31,7 @@ import org.payledger.server.shipping.ArchiveTerms;
 import org.payledger.storage.files.Disk;
 import org.payledger.tools.cli.CommandFailure;
 import org.payledger.tools.cli.Housekeeping;
+import picocli.CommandLine.ExitCode;
 
 /**
  * Gives a node the orders to force quorums. Its replicas cannot tell a dead peer from one that is cut off, so this looks at
@@ -76,6 +78,11 @@ final class ForcedQuorumOrders implements RepeatedOrders.Target {
     static void give(NodeDirectory directory, List<Integer> shards, List<Integer> named, @Nullable Path mapFile,
             ArchiveTerms terms, Consumer<String> say)
             throws IOException, InterruptedException {
+        if (terms.preference() != null && shards.stream().distinct().count() > 1) {
+            throw new CommandFailure("--prefer takes one shard, since the other copy may have served last for another."
+                    + " Give the command for each shard in turn, within two minutes, and add --prefer only where it asks",
+                    ExitCode.USAGE);
+        }
         int node = directory.readConfig().node();
         ClusterMap own = Maps.load(directory).current();
         Optional<ClusterMap> operators = OperatorsMap.find(directory, own, mapFile);
@@ -83,15 +90,15 @@ final class ForcedQuorumOrders implements RepeatedOrders.Target {
             throw new CommandFailure("node " + node
                     + " cannot know whether nodes or shards were added without it. Copy "
                     + OperatorsMap.FILE_NAME + " here from the directory of cluster.json, and name it with --map."
-                    + " If there is no such file, use the map.json of the node that was added last, with --archive");
-        }
-        if (mapFile != null && !mapFile.endsWith(OperatorsMap.FILE_NAME) && terms.location() == null) {
-            throw new CommandFailure(
-                    "only " + OperatorsMap.FILE_NAME + " is kept up to date, so an archive may have been set"
-                            + " or moved since " + mapFile + " was written. Name the cluster's present archive with"
-                            + " `--archive LOCATION`, or give `--archive none` if it has none");
+                    + " If there is no such file, use the map.json of the node that was added last");
         }
         ClusterMap map = operators.filter(later -> later.version() > own.version()).orElse(own);
+        if (terms.location() == null) {
+            throw new CommandFailure(
+                    "no order has been given. " + ArchiveTerms.UNNAMED + ". " + archiveIn(map, directory)
+                            + ", but an archive may have been set or moved since that map was written",
+                    ExitCode.USAGE);
+        }
         // A replica that the map has elsewhere may be the last copy, and a new shard may begin with none.
         List<Integer> held = sorted(
                 Stream.concat(Stream.concat(map.shardsOn(node).stream(), map.newShardsFor(node).stream()),
@@ -108,11 +115,11 @@ final class ForcedQuorumOrders implements RepeatedOrders.Target {
         }
         if (RollCall.mayPassBy(map, node)) makeReachable(directory, map.member(node), say);
         boolean restarted = noteOrder(directory);
-        if (terms.locationBy(map) != null) {
+        if (terms.toRead() != null) {
             new ArchiveCopies(directory, () -> startOf(directory), ArchiveCopies.PATIENCE, say).fetch(map, shards,
                     terms);
-        } else if (terms.location() == null) {
-            say.accept("The cluster map names no archive, so the order is for the replicas as they are.");
+        } else if (map.archive() != null) {
+            say.accept(archiveIn(map, directory) + ", and this order loses what only that holds.");
         }
         var orders = new ForcedQuorumOrders(directory, node, map, operators.map(Maps::text).orElse(null), shards,
                 named, terms);
@@ -126,6 +133,12 @@ final class ForcedQuorumOrders implements RepeatedOrders.Target {
         else
             orders.order(gone, Duration.ZERO);
         orders.answers.report(say);
+    }
+
+    private static String archiveIn(ClusterMap map, NodeDirectory directory) {
+        ArchiveSettings settings = map.archive();
+        return "The cluster map names "
+                + (settings == null ? "no archive" : "the archive " + settings.from(directory.root()).text());
     }
 
     /** Notes which start of the node gets this order, and returns whether a recent order went to another. */

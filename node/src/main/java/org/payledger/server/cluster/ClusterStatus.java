@@ -230,7 +230,7 @@ public record ClusterStatus(String version, int clusterVersion, int node, long m
                 + (running.isEmpty()
                         ? "restore a backup."
                         : "run `payledger cluster force-quorum` on one of the nodes " + running
-                                + ", which can lose payments."));
+                                + ", and name the present archive or `none` with --archive. That can lose payments."));
     }
 
     /** There are none while the map lacks one of the leader's voters, since the size of a majority is then not known. */

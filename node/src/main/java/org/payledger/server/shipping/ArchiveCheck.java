@@ -102,9 +102,10 @@ record ArchiveCheck(Loop loop, Maps maps, Volumes volumes, Silence silence) {
             ClusterMap map = maps.current();
             Present named = lastOf(trailFrom(location, map), map);
             Trail own = map.archive() == null ? null : trailFrom(map.archive().location(), map);
-            return own == null || own.endsOff || own.archives.getLast().equals(named.archive)
-                    ? List.of(named)
-                    : List.of(lastOf(own, map), named);
+            if (own == null || own.endsOff) return List.of(named);
+            // The note of a move tells what the name alone does not: since when the archive is used, and which came before.
+            Present mapped = lastOf(own, map);
+            return mapped.archive.equals(named.archive) ? List.of(mapped) : List.of(mapped, named);
         });
     }
 
@@ -201,8 +202,8 @@ record ArchiveCheck(Loop loop, Maps maps, Volumes volumes, Silence silence) {
                         + " and the archive was moved lately, give it with `--archive FORMER`. After that, "
                         + DO_WITHOUT;
             case OPERATORS_CHOICE ->
-                ", but in another history than the replica's. Add `--prefer replica` if this node's"
-                        + " copy served last. Otherwise add `--prefer archive`, and if that is refused, stop the node and move"
+                ", but in another history than the replica's. Give the command for this shard alone, and add"
+                        + " `--prefer replica` if this node's copy served last. Otherwise add `--prefer archive`, and if that is refused, stop the node and move"
                         + " only this shard's data/consensus/group-N and data/stores/shard-N aside";
         });
     }
@@ -249,7 +250,8 @@ record ArchiveCheck(Loop loop, Maps maps, Volumes volumes, Silence silence) {
                     .thenApply(agrees -> {
                         if (agrees.isPresent() || terms.preference() == Preference.ARCHIVE) return !agrees.orElse(true);
                         throw new Unavailable("it lacks the log that would show whether it goes on from the replica."
-                                + " If that is only behind, give the command with `--prefer archive`", false);
+                                + " If that is only behind, give the command for this shard alone, with `--prefer archive`",
+                                false);
                     });
         }, loop);
     }

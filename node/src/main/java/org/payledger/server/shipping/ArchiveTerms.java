@@ -2,14 +2,13 @@ package org.payledger.server.shipping;
 
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.ForceOrder;
-import org.payledger.server.archive.ArchiveSettings;
-import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.config.ConfigFiles;
 
 /**
  * What the operator has said of the archive, with an order to force a quorum.
  *
- * @param location null for the one in the cluster map, or {@link #NONE} to do without
+ * @param location the present archive, or {@link #NONE} to do without. Terms that lack it are refused, since the cluster map and
+ *     the survivor may both have missed a change of the archive
  */
 public record ArchiveTerms(@Nullable String location, @Nullable Preference preference) {
     /** Which of two histories served last. */
@@ -18,11 +17,15 @@ public record ArchiveTerms(@Nullable String location, @Nullable Preference prefe
     }
 
     public static final String NONE = "none";
-    public static final ArchiveTerms BY_THE_MAP = new ArchiveTerms(null, null);
     public static final ArchiveTerms WITHOUT = new ArchiveTerms(NONE, null);
+    /** For the operator, with no full stop. */
+    public static final String UNNAMED = "Name the cluster's present archive with `--archive LOCATION`, or give"
+            + " `--archive none` if it has none";
 
     static ArchiveTerms of(ForceOrder order) {
-        return order.terms() == null ? BY_THE_MAP : ConfigFiles.MAPPER.readValue(order.terms(), ArchiveTerms.class);
+        return order.terms() == null
+                ? new ArchiveTerms(null, null)
+                : ConfigFiles.MAPPER.readValue(order.terms(), ArchiveTerms.class);
     }
 
     /** As an order carries them. */
@@ -31,9 +34,7 @@ public record ArchiveTerms(@Nullable String location, @Nullable Preference prefe
     }
 
     /** Where to look first, or null if no archive is to be read. */
-    public @Nullable String locationBy(ClusterMap map) {
-        ArchiveSettings settings = map.archive();
-        if (location == null) return settings == null ? null : settings.location();
-        return location.equals(NONE) ? null : location;
+    public @Nullable String toRead() {
+        return NONE.equals(location) ? null : location;
     }
 }

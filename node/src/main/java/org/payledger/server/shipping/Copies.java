@@ -99,14 +99,11 @@ final class Copies {
 
     private CompletableFuture<Stage> bringUp(ShardHost host, ArchiveTerms terms,
             Function<LastState, CompletableFuture<Void>> fetch, List<String> news) {
-        String location = terms.locationBy(maps.current());
+        String location = terms.toRead();
         if (location == null || host.replica().status().leader() != ReplicaStatus.NO_LEADER)
             return completedFuture(Stage.DONE);
         // An operator may name a former archive because its successor is lost too.
-        CompletableFuture<Void> named = terms.location() == null
-                ? Chore.DONE
-                : takeIfAble(location, host, terms, fetch, news);
-        return named.thenCompose(_ -> check.presentFrom(location))
+        return takeIfAble(location, host, terms, fetch, news).thenCompose(_ -> check.presentFrom(location))
                 .thenCompose(all -> bringUpTo(all.getFirst(), host, terms, fetch, news)
                         .thenCompose(first -> all.size() == 1
                                 ? completedFuture(first)

@@ -35,6 +35,8 @@ final class OrderGuard implements Examination {
     /** The archive comes first, since other shards' orders may count on a copy as soon as its examination has begun. */
     @Override
     public CompletableFuture<Ruling> resume() {
+        if (terms.location() == null)
+            return completedFuture(new Decline("the order names no archive. " + ArchiveTerms.UNNAMED, false));
         ClusterMap map = check.maps().current();
         if (isCleared(map)) {
             return guarded.resume().thenComposeAsync(ruling -> {
@@ -67,12 +69,12 @@ final class OrderGuard implements Examination {
     }
 
     private boolean isCleared(ClusterMap map) {
-        return (map.archive() == null && terms.locationBy(map) == null)
+        return (map.archive() == null && terms.toRead() == null)
                 || (cleared != null && Objects.equals(cleared.archive(), map.archive()));
     }
 
     private CompletableFuture<Optional<String>> objectionBy(ClusterMap map) {
-        String location = terms.locationBy(map);
+        String location = terms.toRead();
         if (location == null) return claim.makeIfAble(check.at(Objects.requireNonNull(map.archive()).location()));
         return check.insist(() -> check.presentFrom(location).thenCompose(all -> all.size() == 1
                 ? objectionOf(all.getFirst())

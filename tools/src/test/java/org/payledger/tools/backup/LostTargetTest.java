@@ -54,7 +54,8 @@ class LostTargetTest {
             cluster.client().build().delete("/v1/cluster/nodes/1");
             while (Maps.load(cluster.nodes().directory(0)).current().newShardsFor(0).isEmpty())
                 Thread.sleep(50);
-            TestCluster.Run forced = TestCluster.command("cluster", "force-quorum", "--accept-data-loss", "--dir",
+            TestCluster.Run forced = TestCluster.command("cluster", "force-quorum", "--accept-data-loss",
+                    "--archive=none", "--dir",
                     cluster.nodes().directory(0).root().toString(), "1");
             assertThat(forced.status()).as(forced.err()).isZero();
             cluster.run("cluster", "wait");

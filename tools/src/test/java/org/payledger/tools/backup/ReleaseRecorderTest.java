@@ -76,7 +76,7 @@ class ReleaseRecorderTest {
                 Thread.sleep(100);
             TestCluster.Run forced = TestCluster.command("cluster", "force-quorum", "--dir",
                     nodes.directory(0).root().toString(),
-                    "--accept-data-loss", "0", "1");
+                    "--accept-data-loss", "--archive=none", "0", "1");
             assertThat(forced.status()).isZero();
             nodes.awaitReady();
             cluster.turnRootOn(TestCluster.keyIn(forced.out()));

@@ -69,7 +69,7 @@ class TwoHistoriesTest {
             startUntilItSays(cluster, "have gone back in time");
             assertThat(paysOut(cluster, "second", Duration.ofSeconds(5))).isFalse();
             TestCluster.Run order = TestCluster.command("cluster", "force-quorum", "--dir", node.root().toString(),
-                    "--accept-data-loss", "0");
+                    "--accept-data-loss", "--archive=" + ledgers.archive(), "0");
             assertThat(order.status()).as("%s", order).isZero();
             cluster.turnRootOn(TestCluster.keyIn(order.out()));
 

@@ -74,7 +74,7 @@ final class ArchiveCopiesTest {
     private void fetch(ArchiveCopies.Starts node) throws IOException, InterruptedException {
         ClusterMap map = ClusterMap.empty(3, LedgerRules.defaults(1), SlotMap.even(2), SlotMap.even(2));
         new ArchiveCopies(directory, node, Duration.ofMillis(300), said::add).fetch(map, List.of(1),
-                new ArchiveTerms(null, ArchiveTerms.Preference.ARCHIVE));
+                new ArchiveTerms("s3://archive", ArchiveTerms.Preference.ARCHIVE));
     }
 
     private Optional<Instant> answerIfAsked(Stage stage, Optional<Instant> start) throws IOException {

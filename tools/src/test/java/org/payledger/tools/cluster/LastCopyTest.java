@@ -51,7 +51,7 @@ class LastCopyTest {
             Path map = Files.move(root.resolve(OperatorsMap.FILE_NAME), dir.resolve("copy.json"));
             Files.move(root.resolve("cluster.json"), dir.resolve("cluster.json"));
             assertThat(Maps.read(map).member(2).state()).isEqualTo(Member.State.REMOVED);
-            assertThat(force(nodes).err()).contains("name it with --map");
+            assertThat(force(nodes, "--archive=none").err()).contains("name it with --map");
 
             Files.move(dir.resolve("cluster.json"), root.resolve("cluster.json"));
             assertThat(force(nodes, "--map", map.toString()).err()).contains("`--archive LOCATION`");
@@ -80,7 +80,7 @@ class LastCopyTest {
             List.of(0, 1, 3).forEach(nodes::kill);
             cluster.restartUntilItListens(2);
 
-            TestCluster.Run forced = force(nodes);
+            TestCluster.Run forced = force(nodes, "--archive=none");
             assertThat(forced.status()).as(forced.err()).isZero();
             cluster.turnRootOn(TestCluster.keyIn(forced.out()));
             cluster.awaitStatus(status -> status.path("shards").path(0).path("leader").asInt(-1) == 2);
@@ -107,7 +107,7 @@ class LastCopyTest {
             List.of(0, 1, 3, 4, 5, 6).forEach(nodes::kill);
             cluster.restartUntilItListens(2);
 
-            assertDeclined(force(nodes), "no replica of shard 1 does");
+            assertDeclined(force(nodes, "--archive=none"), "no replica of shard 1 does");
             for (int node : grown.holdersOf(1))
                 cluster.restartUntilItListens(node);
             assertDeclined(forceUntilDecided(nodes), "lacks the handover of slots");
@@ -129,7 +129,7 @@ class LastCopyTest {
 
     /** The other shard may still be electing when the command returns. */
     private static TestCluster.Run forceUntilDecided(LocalCluster nodes) {
-        TestCluster.Run order = force(nodes);
+        TestCluster.Run order = force(nodes, "--archive=none");
         return order.out().contains(ForceOrder.WAITS) ? forceUntilDecided(nodes) : order;
     }
 

@@ -39,8 +39,9 @@ class NeedlessOrderTest {
         cluster.restartUntilItListens(2);
     }
 
-    private static TestCluster.Run force(TestCluster cluster) {
-        return TestCluster.command("cluster", "force-quorum", "--accept-data-loss", "--dir",
+    private TestCluster.Run force(TestCluster cluster) {
+        return TestCluster.command("cluster", "force-quorum", "--accept-data-loss",
+                "--archive=" + dir.resolve("archive"), "--dir",
                 cluster.nodes().directory(2).root().toString(), "0");
     }
 

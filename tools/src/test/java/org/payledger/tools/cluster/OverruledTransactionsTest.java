@@ -41,7 +41,7 @@ class OverruledTransactionsTest {
             cluster.restartUntilItListens(2);
             TestCluster.Run order = TestCluster.command("cluster", "force-quorum", "--dir",
                     nodes.directory(2).root().toString(),
-                    "--accept-data-loss", "0");
+                    "--accept-data-loss", "--archive=none", "0");
             assertThat(order.status()).isZero();
             if (isReplaced) {
                 cluster.turnRootOn(TestCluster.keyIn(order.out()));

@@ -35,7 +35,7 @@ class RescueKeyTest {
             cluster.restartUntilItListens(2);
 
             String rescue = keyIn(TestCluster.command("cluster", "force-quorum", "--dir",
-                    nodes.directory(2).root().toString(), "--accept-data-loss", "0").out());
+                    nodes.directory(2).root().toString(), "--accept-data-loss", "--archive=none", "0").out());
             // What a second command leaves that comes between the forced quorum and the handing over of the key.
             RescueKey.leaveWith(nodes.directory(2), 1);
             assertThat(cluster.run("keys", "list", "--api-key", rescue, "--timeout", "120")).contains("rescue");

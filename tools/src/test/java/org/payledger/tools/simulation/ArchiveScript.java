@@ -110,7 +110,7 @@ final class ArchiveScript implements AutoCloseable {
 
     CopyRequest.Answer ask(int node, int shard) throws IOException {
         var request = new CopyRequest(NodeProcess.directoryOn(cluster.machine(node).disk()), shard);
-        request.make(script.recorded, script.terms);
+        request.make(script.recorded, script.terms());
         for (int second = 0; second < 60; second++) {
             script.runFor(1);
             Optional<CopyRequest.Answer> answer = request.outcome();

@@ -56,7 +56,7 @@ final class ArchivedCopies {
                 else if (random.nextBoolean()) return true;
                 NodeProcess node = cluster.process(copies.get(random.nextInt(copies.size())).node());
                 var request = new CopyRequest(NodeProcess.directoryOn(node.machine.disk()), shard);
-                terms.put(shard, ArchiveTerms.BY_THE_MAP);
+                terms.put(shard, Cluster.naming(cluster.map(), null));
                 request.make(cluster.map(), termsFor(shard));
                 asked.put(shard, new Asked(node, request, cluster.scheduler.nowNanos()));
                 return false;
@@ -66,7 +66,7 @@ final class ArchivedCopies {
                 if (answer == null) return false;
                 var copy = new Holder(open.node.id, shard);
                 if (answer.stage() == CopyRequest.Stage.UNDECIDED && termsFor(shard).preference() == null) {
-                    terms.put(shard, new ArchiveTerms(null,
+                    terms.put(shard, Cluster.naming(cluster.map(),
                             cluster.lineages.isOfTheLatest(copy) || furthest(shard)
                                     .filter(extent -> cluster.lineages.wasGivenUp(shard, extent.stretch().lineageId()))
                                     .isPresent()
@@ -79,7 +79,7 @@ final class ArchivedCopies {
                         && termsFor(shard).preference() != ArchiveTerms.Preference.ARCHIVE) {
                     Aftermath.require(!isHeldBy(copy) && !spansLogOf(copy),
                             "only a copy that the archive cannot be compared with needs a preference: " + copy);
-                    terms.put(shard, new ArchiveTerms(null, ArchiveTerms.Preference.ARCHIVE));
+                    terms.put(shard, Cluster.naming(cluster.map(), ArchiveTerms.Preference.ARCHIVE));
                     open.request.make(cluster.map(), termsFor(shard));
                     return false;
                 }
@@ -98,18 +98,8 @@ final class ArchivedCopies {
         }
     }
 
-    private ArchiveTerms termsFor(int shard) {
+    ArchiveTerms termsFor(int shard) {
         return terms.getOrDefault(shard, ArchiveTerms.WITHOUT);
-    }
-
-    /** With an old map, the operator must name the archive. */
-    ArchiveTerms termsOfOrder(int shard, boolean withOldMap) {
-        ArchiveSettings settings = cluster.map().archive();
-        ArchiveTerms chosen = termsFor(shard);
-        if (settings == null) return ArchiveTerms.BY_THE_MAP;
-        return withOldMap && chosen.location() == null
-                ? new ArchiveTerms(settings.location(), chosen.preference())
-                : chosen;
     }
 
     /** Whether a fault of the archive, or something that the copy lacks, bears a refusal's words out. */

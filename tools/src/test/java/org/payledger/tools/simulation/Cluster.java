@@ -25,6 +25,7 @@ import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.net.Address;
+import org.payledger.server.archive.ArchiveSettings;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.JoinTokens;
 import org.payledger.server.cluster.Maps;
@@ -198,8 +199,14 @@ final class Cluster {
         return Objects.requireNonNull(installed.get(id));
     }
 
+    /** What an operator says who takes the archive from a map. */
+    static ArchiveTerms naming(ClusterMap map, ArchiveTerms.@Nullable Preference preference) {
+        ArchiveSettings settings = map.archive();
+        return new ArchiveTerms(settings == null ? ArchiveTerms.NONE : settings.location(), preference);
+    }
+
     void order(int id, int shard, List<Integer> gone, @Nullable ClusterMap operators) {
-        order(id, shard, gone, operators, ArchiveTerms.BY_THE_MAP);
+        order(id, shard, gone, operators, naming(map(), null));
     }
 
     /** Leaves an order to force a quorum, as the command does, unless the node has no replica of the shard. */

@@ -132,7 +132,7 @@ final class EvictedUsesTest {
         for (int orders = 1; unled(shards).length > 0; orders++) {
             assertThat(orders).as("the orders").isLessThan(10);
             Arrays.stream(unled(shards))
-                    .forEach(shard -> cluster.order(0, shard, List.of(1, 2), script.recorded, script.terms));
+                    .forEach(shard -> cluster.order(0, shard, List.of(1, 2), script.recorded, script.terms()));
             var failed = new HashSet<Integer>();
             boolean obeyed = cluster.await(() -> {
                 failed.addAll(cluster.bucket.failing.keySet());

@@ -149,7 +149,7 @@ record ForcedQuorums(Cluster cluster, Traffic traffic, Operator operator, Random
         boolean doesWithout = wasRefused || !cluster.bucket.failing.isEmpty();
         // The operator's map may be out of date.
         cluster.order(id, shard, gone, id % 2 == 0 ? cluster.firstMapOf(id) : cluster.map(),
-                doesWithout ? ArchiveTerms.WITHOUT : ArchiveTerms.BY_THE_MAP);
+                doesWithout ? ArchiveTerms.WITHOUT : Cluster.naming(cluster.map(), null));
     }
 
     /** It throws if the refusal's reason is false. */

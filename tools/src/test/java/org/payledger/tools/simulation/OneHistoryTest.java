@@ -28,7 +28,7 @@ final class OneHistoryTest extends ArchivedShard {
         CopyRequest.Answer answer = archive.ask(2, 0);
         assertThat(answer.stage()).isEqualTo(CopyRequest.Stage.FAILED);
         assertThat(answer.news().getLast()).contains("still gets uploads");
-        orderBesideTheOthers(ArchiveTerms.BY_THE_MAP);
+        orderBesideTheOthers(script.terms());
         assertLedThroughout(30);
         assertThat(script.problem(2, 0)).contains("still gets uploads");
 
@@ -53,7 +53,7 @@ final class OneHistoryTest extends ArchivedShard {
         cutTheSurvivorOff();
         archive.bucket.failing.putAll(Map.of(0, 1.0, 1, 1.0));
         archive.ask(2, 0);
-        orderBesideTheOthers(ArchiveTerms.BY_THE_MAP);
+        orderBesideTheOthers(script.terms());
         cluster.demand("the claim", () -> !archive.store.namesWith("/claims/").isEmpty());
         // The old leader's next upload is under way when the claim is made.
         var claim = new TreeMap<>(archive.store.objects);
@@ -160,7 +160,7 @@ final class OneHistoryTest extends ArchivedShard {
         assertThat(cluster.leadersOf(0)).isEmpty();
         assertThat(problems()).contains(CLAIMED);
 
-        script.terms = new ArchiveTerms(null, ArchiveTerms.Preference.REPLICA);
+        script.prefer(ArchiveTerms.Preference.REPLICA);
         script.forceWithMap(2, 0);
         assertThat(archive.balanceAfterADeposit()).isEqualTo(4);
     }

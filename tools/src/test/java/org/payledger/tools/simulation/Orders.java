@@ -38,11 +38,11 @@ final class Orders {
         long takenNanos = Long.MAX_VALUE;
         long endedNanos = Long.MAX_VALUE;
 
-        Order(Holder copy, boolean withOldMap) {
+        Order(Holder copy) {
             this.copy = copy;
             process = cluster.process(copy.node());
             lineage = truth.logOf(copy).lineage();
-            terms = archived.termsOfOrder(copy.shard(), withOldMap);
+            terms = archived.termsFor(copy.shard());
             archivedIndex = archived.lastIndexOf(copy.shard(), lineage);
             hadARival = copiesOf(copy.shard()).anyMatch(peer -> truth.areAtOdds(copy, peer));
         }
@@ -76,7 +76,7 @@ final class Orders {
     /** Returns false if the command itself refuses the order, since the replica has no log. */
     boolean give(Holder copy, boolean withOldMap) {
         cluster.diary.note("ORDER for " + copy);
-        var order = new Order(copy, withOldMap);
+        var order = new Order(copy);
         cluster.order(copy.node(), copy.shard(), cluster.gone(),
                 withOldMap ? cluster.firstMapOf(copy.node()) : cluster.map(), order.terms);
         if (cluster.hasUnreadOrder(copy)) return all.add(order);

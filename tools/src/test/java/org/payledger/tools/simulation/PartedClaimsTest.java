@@ -50,16 +50,16 @@ final class PartedClaimsTest {
         script.terms = ArchiveTerms.WITHOUT;
         int other = orderBothAndDie();
         script.start(1, 2);
-        script.terms = ArchiveTerms.BY_THE_MAP;
+        script.prefer(null);
 
         assertThat(archive.ask(1, other).stage()).isEqualTo(Stage.UNDECIDED);
-        script.terms = new ArchiveTerms(null, ArchiveTerms.Preference.ARCHIVE);
+        script.prefer(ArchiveTerms.Preference.ARCHIVE);
         assertThat(archive.ask(1, other).stage()).isEqualTo(Stage.DONE);
         script.runFor(5);
-        script.terms = ArchiveTerms.BY_THE_MAP;
+        script.prefer(null);
 
         assertThat(archive.ask(2, other).stage()).isEqualTo(Stage.UNDECIDED);
-        script.terms = new ArchiveTerms(null, ArchiveTerms.Preference.REPLICA);
+        script.prefer(ArchiveTerms.Preference.REPLICA);
         assertServesOnceForced(other);
     }
 

@@ -52,7 +52,7 @@ final class RivalInTheArchiveTest {
         assertThat(archive.fetchCopy(2, 0).getLast()).contains("--prefer replica", "--prefer archive");
         if (saysSo) assertThat(ask(2, true)).isEqualTo(Stage.DONE);
         else
-            script.terms = new ArchiveTerms(null, ArchiveTerms.Preference.REPLICA);
+            script.prefer(ArchiveTerms.Preference.REPLICA);
         assertBalanceAfterAnOrder(2, balance);
     }
 
@@ -67,7 +67,7 @@ final class RivalInTheArchiveTest {
         script.assertDeclined(1, 0, "Stop whichever nodes the latest order took for gone");
 
         script.kill(1);
-        script.terms = new ArchiveTerms(null, ArchiveTerms.Preference.REPLICA);
+        script.prefer(ArchiveTerms.Preference.REPLICA);
         assertBalanceAfterAnOrder(2, 3);
         script.start(0, 1);
         script.awaitWell();
@@ -94,7 +94,7 @@ final class RivalInTheArchiveTest {
         script.start(node);
         script.runFor(2);
         cluster.invariants.forgetStates(0, 1);
-        script.terms = new ArchiveTerms(null, prefersArchive ? ArchiveTerms.Preference.ARCHIVE : null);
+        script.prefer(prefersArchive ? ArchiveTerms.Preference.ARCHIVE : null);
         return archive.ask(node, 0).stage();
     }
 

@@ -106,7 +106,7 @@ final class RolledBackDisksTest extends ArchivedShard {
             assertThat(small.cluster.toString()).contains("have gone back in time");
             assertThat(small.fetchCopy(0, 0).toString()).contains("in another history");
             small.script.kill(1, 2);
-            small.script.terms = new ArchiveTerms(null, ArchiveTerms.Preference.REPLICA);
+            small.script.prefer(ArchiveTerms.Preference.REPLICA);
             small.script.forceWithMap(0, 0);
             assertThat(small.balanceAfterADeposit()).isEqualTo(2002);
         }
@@ -122,7 +122,7 @@ final class RolledBackDisksTest extends ArchivedShard {
         script.kill(1, 2);
 
         assertThat(archive.ask(0, 0).stage()).isEqualTo(CopyRequest.Stage.UNDECIDED);
-        script.terms = new ArchiveTerms(null, ArchiveTerms.Preference.REPLICA);
+        script.prefer(ArchiveTerms.Preference.REPLICA);
         assertThat(archive.ask(0, 0).stage()).isEqualTo(CopyRequest.Stage.DONE);
         script.forceWithMap(0, 0);
 
@@ -134,7 +134,7 @@ final class RolledBackDisksTest extends ArchivedShard {
         serveFromDisksThatMissedAMove();
 
         assertThat(archive.ask(0, 0).stage()).isEqualTo(CopyRequest.Stage.UNDECIDED);
-        script.terms = new ArchiveTerms(null, ArchiveTerms.Preference.REPLICA);
+        script.prefer(ArchiveTerms.Preference.REPLICA);
         assertThat(archive.ask(0, 0).stage()).isEqualTo(CopyRequest.Stage.DONE);
         script.forceWithMap(0, 0);
         assertThat(script.balance("ann")).isOne();
@@ -145,7 +145,7 @@ final class RolledBackDisksTest extends ArchivedShard {
         serveFromDisksThatMissedAMove();
         archive.store.namesWith("/log/").forEach(archive.store.objects::remove);
 
-        script.terms = new ArchiveTerms(null, ArchiveTerms.Preference.REPLICA);
+        script.prefer(ArchiveTerms.Preference.REPLICA);
         CopyRequest.Answer answer = archive.ask(0, 0);
 
         assertThat(answer.stage()).isEqualTo(CopyRequest.Stage.FAILED);
@@ -189,7 +189,7 @@ final class RolledBackDisksTest extends ArchivedShard {
         script.runFor(20);
 
         assertThat(archive.fetchCopy(0, 0).getLast()).contains("only behind", "--prefer archive");
-        script.terms = new ArchiveTerms(null, ArchiveTerms.Preference.ARCHIVE);
+        script.prefer(ArchiveTerms.Preference.ARCHIVE);
         assertThat(archive.fetchCopy(0, 0).toString()).contains("now has what the archive holds");
         script.forceWithMap(0, 0);
 

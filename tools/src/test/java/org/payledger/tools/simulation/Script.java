@@ -25,8 +25,9 @@ final class Script implements AutoCloseable {
     final Callers callers;
     /** What the operator's commands would have recorded. */
     ClusterMap recorded;
-    /** What the operator says of the archive with each order. */
-    ArchiveTerms terms = ArchiveTerms.BY_THE_MAP;
+    /** What the operator says of the archive with each order, or null to name the one that was last recorded. */
+    @Nullable
+    ArchiveTerms terms;
     private final Diary diary;
 
     Script(long seed) {
@@ -107,12 +108,21 @@ final class Script implements AutoCloseable {
     /** Like {@link #force}, but it does not wait for what comes of the order. */
     void order(int id, int... shards) {
         runFor(8);
-        Arrays.stream(shards).forEach(shard -> cluster.order(id, shard, stopped(), cluster.firstMapOf(id), terms));
+        Arrays.stream(shards).forEach(shard -> cluster.order(id, shard, stopped(), cluster.firstMapOf(id), terms()));
     }
 
     void orderWithMap(int id, int... shards) {
         runFor(8);
-        Arrays.stream(shards).forEach(shard -> cluster.order(id, shard, stopped(), recorded, terms));
+        Arrays.stream(shards).forEach(shard -> cluster.order(id, shard, stopped(), recorded, terms()));
+    }
+
+    ArchiveTerms terms() {
+        return terms == null ? Cluster.naming(recorded, null) : terms;
+    }
+
+    /** From now on, the operator names the recorded archive and says which history served last. */
+    void prefer(ArchiveTerms.@Nullable Preference preference) {
+        terms = Cluster.naming(recorded, preference);
     }
 
     void assertDeclined(int id, int shard, String why) {

@@ -252,7 +252,7 @@ final class ShippingTest {
             archive.script.start(2);
             archive.script.runFor(8);
             NodeDirectory directory = NodeProcess.directoryOn(archive.cluster.machine(2).disk());
-            new CopyRequest(directory, 0).make(archive.script.recorded, ArchiveTerms.BY_THE_MAP);
+            new CopyRequest(directory, 0).make(archive.script.recorded, archive.script.terms());
             assertThat(archive.cluster.scheduler.runUntil(
                     () -> archive.cluster.status(2, 0).orElseThrow().phase() == Phase.CATCHING_UP,
                     Duration.ofSeconds(10))).isTrue();
@@ -264,8 +264,7 @@ final class ShippingTest {
     }
 
     @Test
-    @KnownIssue(symptom = "the balance after the order] expected: 1L but was: 0L")
-    void aForcedQuorumFindsAFirstArchiveThatBothItsMapAndItsSurvivorMissed() {
+    void anOrderMustNameAFirstArchiveThatBothItsMapAndItsSurvivorMissed() throws IOException {
         try (var script = new Script(1)) {
             script.callers.await(new Operation.OpenAccount("ann", "customer", "USD", 0, 0));
             script.runFor(2);
@@ -275,6 +274,15 @@ final class ShippingTest {
             script.runFor(12);
             script.kill(0, 1);
             script.start(2);
+            script.terms = new ArchiveTerms(null, null);
+            script.order(2, 0);
+            script.assertDeclined(2, 0, "`--archive LOCATION`");
+
+            script.terms = new ArchiveTerms(Bucket.SETTINGS.location(), null);
+            var request = new CopyRequest(NodeProcess.directoryOn(script.cluster.machine(2).disk()), 0);
+            request.make(script.cluster.firstMapOf(2), script.terms());
+            script.runFor(20);
+            assertThat(request.outcome()).map(CopyRequest.Answer::stage).contains(CopyRequest.Stage.DONE);
             script.force(2, 0);
             assertThat(script.balance("ann")).as("the balance after the order").isEqualTo(1);
         }

@@ -68,7 +68,7 @@ final class WaitingOrderTest {
             script.start(3 * late);
             script.runFor(8);
 
-            script.terms = ArchiveTerms.BY_THE_MAP;
+            script.prefer(null);
             archive.fetchCopy(3 * late, late);
             script.forceWithMap(3 * late, late);
         }

@@ -223,8 +223,9 @@ record OrderScripts(Stage stage, Testbed bed) {
 
     Process startOrder(int node, List<Integer> shards) throws IOException {
         stage.step("force a quorum on node " + node);
-        List<String> line = new ArrayList<>(List.of("cluster", "force-quorum", "--accept-data-loss",
-                "--dir=" + bed.cluster().directory(node).root()));
+        List<String> line = new ArrayList<>(
+                List.of("cluster", "force-quorum", "--accept-data-loss", stage.archiveOption(),
+                        "--dir=" + bed.cluster().directory(node).root()));
         shards.forEach(shard -> line.add(Integer.toString(shard)));
         return stage.commands().start(line);
     }

@@ -62,6 +62,7 @@ public final class Stage implements AutoCloseable {
 
     private final Path directory;
     private final Testbed bed;
+    private final String archiveOption;
     private boolean evicts;
     private final Commands commands;
     private final Recorder recorder = new Recorder();
@@ -79,7 +80,8 @@ public final class Stage implements AutoCloseable {
         int port = LocalCluster.freePorts(2 * nodes);
         List<String> init = new ArrayList<>(
                 List.of("init", "--dir=" + root, "--shards=" + SHARDS, "--replicas=" + replicas));
-        if (hasArchive) init.add("--archive=" + ArchiveFaults.locationIn(root));
+        archiveOption = "--archive=" + (hasArchive ? ArchiveFaults.locationIn(root) : "none");
+        init.add(archiveOption);
         IntStream.range(0, nodes).forEach(node -> init.add("127.0.0.1:" + (port + 2 * node)));
         commands.run(init);
         bed = new Testbed(root, nodes, SHARDS, port);
@@ -158,6 +160,11 @@ public final class Stage implements AutoCloseable {
     void awaitArchived() throws IOException, InterruptedException, TimeoutException {
         step("wait for the archive");
         health.awaitArchived(Instant.now(), PATIENCE);
+    }
+
+    /** Names the cluster's archive to a command, or says that it has none. */
+    String archiveOption() {
+        return archiveOption;
     }
 
     Testbed bed() {
