@@ -41,3 +41,4 @@ accounts. Those credits are now 360. A transaction still earns 50, which pays fo
 **What is left.** The money can be paid out between the notification and the next recheck, which is up to three hours
 for a notification that is under an hour late, and about 27 hours for one that is just over six hours late. Only a rule
 that acts on the notification can close that gap.
+A connected account that healing does not read is not rechecked either.
