@@ -12,6 +12,8 @@ final class Attempt {
     long claimed;
     long captured;
     boolean collected;
+    /** Whether the processor has said that money came in. A refund that fails may have been only an authorisation's release. */
+    boolean booked;
     boolean failed;
     /** Whether more than its failure gave its amount. Before release 0.6.0, a failure could bear its intent's. */
     boolean hasFirmAmount;
@@ -29,7 +31,9 @@ final class Attempt {
         claimed = Math.max(claimed, fact.claimed());
         captured = Math.max(captured, fact.captured());
         failed |= failure;
-        collected |= !failure && fact.news() != News.PAYMENT_PROCESSING;
+        boolean collects = !failure && fact.news() != News.PAYMENT_PROCESSING;
+        collected |= collects;
+        booked |= collects && (fact.news() != News.REFUND_FAILED || fact.captured() != 0);
     }
 
     boolean hasEnded() {

@@ -133,7 +133,7 @@ final class Story {
     boolean isBookedReturn(int step) {
         Attempt failed = steps.get(step).failed;
         return switch (part) {
-            case CHARGE -> failed != null && failed.collected && !failed.id.isEmpty();
+            case CHARGE -> failed != null && failed.booked && !failed.id.isEmpty();
             case REFUND -> paidOut && change(step) > 0;
             case DISPUTE -> bookedReturns.get(step);
             case TOTAL -> false;

@@ -13,6 +13,8 @@ import static org.payledger.tools.reconcile.Clues.rowOf;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.payledger.client.model.Net;
+import org.payledger.tools.reconcile.Clue.Learned;
 import org.payledger.tools.reconcile.Clue.News;
 
 /** The verdicts on what succeeded and then failed within one period, made of {@link Clues}. */
@@ -30,5 +32,15 @@ class JudgeFailedPairsTest {
                 newsOf("ch", News.PAYMENT_FAILED, 0, 1000, 150));
         assertThat(judge(heard, rowOf("ch", 1000), rowOf("ch", -1000))).isEmpty();
         assertThat(judge(heard)).as("the findings without both rows").isNotEmpty();
+    }
+
+    /** The release had been recorded as a refund, so that refund fails with the charge. */
+    @Test
+    void anAuthorisationThatWasReleasedNeedsNoRows() {
+        Clue recorded = new Learned("p", "", true, News.REFUND_REQUESTED, "re", "", 1000, 0, "", 0, 0, 0,
+                List.of(new Net("c", 1000)), 130);
+        Clue voided = new Learned("p", "", true, News.REFUND_FAILED, "re", "", 1000, 0, "ch", 1000, 0, 0, List.of(),
+                150);
+        assertThat(judge(List.of(NEW, recorded, newsOf("ch", News.PAYMENT_FAILED, 0, 0, 150), voided))).isEmpty();
     }
 }
