@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,7 @@ import org.payledger.client.ClientBuilder;
 import org.payledger.client.LedgerClient;
 import org.payledger.client.LedgerException;
 import org.payledger.ledger.protocol.UncheckedStop;
+import org.payledger.ledger.shard.time.ClockJumps;
 import org.payledger.server.auth.Secrets;
 import org.payledger.server.auth.WebhookVerifier;
 import org.payledger.server.cluster.ClusterMap;
@@ -119,16 +121,35 @@ public final class UpCommand implements Callable<Integer> {
         return 0;
     }
 
-    /** Every node has this machine's clock, so no operator knows better. Earlier holds still wait for their stricter check. */
+    /**
+     * Every node has this machine's clock, so it passes for right, unless it is so far ahead that following it by mistake
+     * would spoil the ledger's dates for long. Earlier holds still wait for their stricter check.
+     */
     private void confirmDate(LocalCluster cluster) {
         ClientBuilder builder = LedgerClient.builder(cluster.urls(), cluster.apiKey()).timeout(CONFIRMATION_TIMEOUT);
         Optional.ofNullable(cluster.ca()).ifPresent(builder::trust);
+        LedgerClient client = builder.build();
         try {
-            builder.build().post("/v1/cluster/time", Map.of("to", Instant.now().toString()), "time");
+            Instant time = advanceTime(client, Instant.EPOCH);
+            Instant now = Instant.now();
+            if (ChronoUnit.MICROS.between(time, now) <= ClockJumps.LONGEST_OUTAGE_MICROS)
+                advanceTime(client, now);
+            else
+                reportUnconfirmed("this machine's clock is over seven days ahead of ledger time, which is " + time);
         } catch (LedgerException e) {
-            spec.commandLine().getErr().println("Could not confirm the date: " + e.getMessage()
-                    + ". If writes wait for that, run " + UncheckedStop.CHECK + ".");
+            reportUnconfirmed(String.valueOf(e.getMessage()));
         }
+    }
+
+    /** Returns ledger time, which an earlier time does not move. */
+    private static Instant advanceTime(LedgerClient client, Instant to) {
+        return Instant
+                .parse(client.post("/v1/cluster/time", Map.of("to", to.toString()), "time").path("time").asString());
+    }
+
+    private void reportUnconfirmed(String cause) {
+        spec.commandLine().getErr().println("Could not confirm the date: " + cause
+                + ". If writes wait for that, check the clock and run " + UncheckedStop.CHECK + ".");
     }
 
     private void requireValidCredentials() {

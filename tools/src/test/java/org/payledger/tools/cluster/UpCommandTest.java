@@ -5,14 +5,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.payledger.client.LedgerClient;
 import org.payledger.client.model.NewAccount;
 import org.payledger.server.process.PidFile;
 import org.payledger.tools.Main;
+import org.payledger.tools.chaos.fault.Machine;
 
 @Timeout(180)
 class UpCommandTest {
@@ -42,6 +50,34 @@ class UpCommandTest {
             up.waitFor();
         } finally {
             up.destroy();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"6, 6", "8, 0"})
+    @EnabledOnOs(OS.LINUX)
+    void confirmsNoLeapOfOverAWeek(int daysAhead, int daysFollowed) throws Exception {
+        Path root = dir.resolve("cluster");
+        Process first = up(root, "--nodes=1", "--shards=1", "--port=" + LocalCluster.freePorts(2));
+        try (LocalCluster nodes = awaitReady(first, root)) {
+            new TestCluster(nodes).client().build().createAccount(NewAccount.customer("ann", "EUR", 75)).join()
+                    .orThrow();
+        } finally {
+            first.destroy();
+            first.waitFor();
+        }
+        Machine machine = Machine.create(Machine.compileLibrary(dir), dir.resolve("machine"));
+        machine.set(Machine.Setting.CLOCK_OFFSET_SECONDS, Duration.ofDays(daysAhead).toSeconds());
+        Process up = up(machine.environment(), root);
+        try (var cluster = new TestCluster(awaitReady(up, root))) {
+            String time = cluster.client().build()
+                    .post("/v1/cluster/time", Map.of("to", Instant.now().toString()), "time").path("time").asString();
+            assertThat(Duration.between(Instant.now(), Instant.parse(time)).plusHours(1).toDays())
+                    .isEqualTo(daysFollowed);
+            assertThat(Files.readString(errorsOf(root)).contains("cluster advance-time")).isEqualTo(daysFollowed == 0);
+        } finally {
+            up.destroy();
+            up.waitFor();
         }
     }
 
@@ -110,9 +146,14 @@ class UpCommandTest {
     }
 
     private static Process up(Path root, String... options) throws IOException {
+        return up(Map.of(), root, options);
+    }
+
+    private static Process up(Map<String, String> environment, Path root, String... options) throws IOException {
         var command = new ProcessBuilder(Path.of(System.getProperty("java.home"), "bin", "java").toString(), "-cp",
                 System.getProperty("java.class.path"), Main.class.getName(), "up", "--dir", root.toString());
         command.command().addAll(List.of(options));
+        command.environment().putAll(environment);
         return command.redirectError(errorsOf(root).toFile()).start();
     }
 

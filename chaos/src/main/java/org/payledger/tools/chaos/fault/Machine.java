@@ -19,7 +19,7 @@ public record Machine(Path library, Path file) {
         CLOCK_OFFSET_SECONDS, SYNC_DELAY_MILLIS, SYNC_FAILS, DISK_FULL, NOTE_WRITES, CREATES_FAIL, READS_FAIL
     }
 
-    static Path compileLibrary(Path directory) throws IOException, InterruptedException {
+    public static Path compileLibrary(Path directory) throws IOException, InterruptedException {
         Path source = directory.resolve("machine.c");
         Path library = directory.resolve("machine.so").toAbsolutePath();
         try (InputStream text = requireNonNull(Machine.class.getResourceAsStream("/chaos/machine.c"))) {
@@ -36,11 +36,11 @@ public record Machine(Path library, Path file) {
         throw new IOException(advice);
     }
 
-    static Machine create(Path library, Path file) throws IOException {
+    public static Machine create(Path library, Path file) throws IOException {
         return new Machine(library, Files.write(file, new byte[Setting.values().length * Long.BYTES]).toAbsolutePath());
     }
 
-    Map<String, String> environment() {
+    public Map<String, String> environment() {
         return Map.of("LD_PRELOAD", library.toString(), "PAYLEDGER_CHAOS_MACHINE", file.toString(),
                 "PAYLEDGER_CHAOS_UNDO_LOG", undoLog().file().toString());
     }

@@ -13,7 +13,7 @@ import org.payledger.ledger.shard.state.Stopwatch;
  */
 public final class ClockJumps {
     static final long TOLERANCE_MICROS = TimeUnit.SECONDS.toMicros(1);
-    static final long LONGEST_OUTAGE_MICROS = TimeUnit.DAYS.toMicros(7);
+    public static final long LONGEST_OUTAGE_MICROS = TimeUnit.DAYS.toMicros(7);
 
     private final Header header;
     private final boolean founding;
