@@ -70,7 +70,8 @@ final class Commands {
         return command instanceof Command.Create || command instanceof Command.Deliver
                 || command instanceof Command.DeliverByKey || command instanceof Command.CheckKey
                 || command instanceof Command.SettleKey || command instanceof Command.ReviewParked
-                || command instanceof Command.Renew || command instanceof Command.Redirect;
+                || command instanceof Command.Renew || command instanceof Command.Redirect
+                || (command instanceof Command.FileCharge file && !file.notices().isEmpty());
     }
 
     private Reply apply(KeyedCommand command) {

@@ -148,6 +148,7 @@ public final class Shard {
         long stamp = Frames.open(in);
         if (stamp >= state.header.clock) {
             leaveFor(stamp + 1);
+            state.holds.stops.noteFirstTime(state.jumps.dates().lagAt(stamp + 1));
             state.holds.follow(stamp + 1);
             state.header.ageing.follow(state.header.clock, stamp + 1);
             arriveAt(stamp + 1);

@@ -195,6 +195,7 @@ final class HiddenStopsTest extends LedgerScript {
                 () -> gateway.createAccount(new AccountDefinition("new", AccountKind.CUSTOMER, USD, 1, 0)),
                 () -> gateway.notify(paid.id(), Notice.of(Fact.SUCCEEDED), () -> true),
                 () -> gateway.notify(paid.id(), refund, () -> true),
+                () -> gateway.charges().save(paid.id(), "ch", 0, new byte[]{1}, List.of(refund)),
                 () -> gateway.notifyByKey("unknown", refund, () -> true));
         for (Supplier<CompletableFuture<?>> write : writes) {
             assertThatThrownBy(() -> world.await(write.get())).isInstanceOf(Unavailable.class)
@@ -336,6 +337,7 @@ final class HiddenStopsTest extends LedgerScript {
         var grown = new SmallLedger(RuleVersion.LATEST);
         grown.stop(0, 4 * DAY);
         grown.moveToTheSecondShard();
+        grown.world.await(grown.caller.confirmClocks());
         Order capture = grown.captureOf("hold", 3600);
         grown.stop(0, 6 * DAY);
         grown.stop(0, 0);

@@ -90,6 +90,7 @@ final class MovedKeysTest {
         String key = paidOn(1);
         stop(0, 5 * DAY);
         stop(1, 5 * DAY);
+        world.await(world.newGateway().advanceTime(world.date(0)));
         move(0);
         move(1);
         assertLasts(key, 32 - 5);

@@ -86,6 +86,17 @@ public final class UncheckedStops {
                 .replacing(register));
     }
 
+    /**
+     * Before another shard's time moves this one's. A new shard has seen no stop, so it takes over the wait of the shard that
+     * gives it its first time. It would otherwise follow the clocks, and take every shard along.
+     *
+     * @param lagMicros how far that time is behind the leader's date
+     */
+    public void noteFirstTime(long lagMicros) {
+        if (header.clock < Ageing.BEFORE_ANY_LEDGER && lagMicros > LONG_LEAP_MICROS && header.follows(RuleVersion.V0_8))
+            set(new UncheckedStop(0, lagMicros).replacing(register));
+    }
+
     /** No operator is needed for a short leap once no hold is open. */
     public void forgetIfHarmless(BooleanSupplier hasOpenHolds) {
         if (latest() != null && !hasLongLeap && !hasOpenHolds.getAsBoolean())
