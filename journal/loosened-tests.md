@@ -904,3 +904,48 @@ Others:
 - Four tests that used 403 for "absent" use 404, and `StripeLookUpsTest` expects 503 for a 403.
 - `StripeReturnsTest.returnsWhoseSuccessNoFetchHasShownAreOneException` is now `…AreEachListed`, and demands the repeated alarm.
 - Fault tests: `Testbed` and `RestoreScript` give each node a `stripe` section that points to `StripeStandIn`, so Stripe's healers now run in chaos. No judge changed.
+
+### What an independent reader found
+
+An independent reader, a model that wrote none of these changes, read every change to an existing test, judge, simulated operator and chaos scenario. The reader found one
+check of money that had become weaker, the bound on payouts, and two tests that did not show what they claimed. Nobody else has read the reader's own changes.
+
+| Change | Finding | Now |
+|---|---|---|
+| `Archives.damage` | No seed needed a spare, since both copies were hit and the damage was then excused | Seeds with archive faults and no other damage also lose or alter one copy of a chunk, which excuses nothing. The draws for both copies are unchanged. With spares left unread, 2 of 12 seeds failed |
+| `Callers`, "the date is unconfirmed" | Any reboot of a majority excused it, and so did steps of a millisecond, or backwards | It needs ten minutes of steps ahead on a majority. After reboots or a recovery, one such clock or ten minutes of the run will do |
+| `Operator.finish` | Every command got the ten minutes, though only a join needs them | It waits only while a join with a token is unfinished |
+| `CardStory`, the bound on payouts | A payout could take what Stripe had captured, though the ledger had no way to know of it | Until a story's first look-up, the bound is again what its events have told. That now holds for the keyed rows too |
+| `RolledBackDisksTest`, third row of `disksThatWentBack…` | It passed without the fix. The leader handed over before the second chunk, so the terms were 4 and 3 | Chunks are shipped sooner, the terms agree, and it fails without the fix |
+| Both `ArchiveRepairTest.aLostChunk…` | Their restores read the spare, so neither showed that the chunk came back. In a crash loop it does not | Both demand the chunk. One is renamed `aLostChunkIsReadFromItsSpareWhileNoProcessLastsAMinuteAndComesBackLater` |
+
+These stay looser than before, or narrower:
+
+- `StalledCommandTest` lost `@KnownIssue` because the operator now waits, which the account above does not say. A join can still stall for ten minutes after clocks jump ahead.
+- The forged chunk is a fair test of the new field, and fails without the fix. The old forgery had no such field, as in a chunk that 0.7.0 wrote. That case is still not noticed, and has no test now.
+- After a story's first look-up, its payouts are bounded only by what Stripe has captured. No random story has a Stripe that finds nothing.
+- `DateConfirmation` and its like in the ledger's tests confirm the clocks unasked, even wrong ones. That brings about the leap that the unchanged assertions need, but they say nothing of the wait before it. `LedgerTimeTest`, `HiddenStopsTest` and `HoldStory` do.
+- The limits that became ordinary tests assert their outcomes exactly, but no longer count as open bugs. Some pin wrong money, such as a second reversal, a key that pays twice and a refund that counts twice.
+
+The ten tests of versions 5 and 6 covered states in which no node now serves, so their deletion is justified. The three deleted expected failures do have the ordinary twins that are named above.
+
+The reader also read these later changes:
+
+| Change | Finding |
+|---|---|
+| `JudgedStory` confirms the clocks if writes wait | Sound. The mending must end first, the seed must have clocks that are over ten minutes wrong, and every check follows. Its keys are sent again only after the confirmation |
+| `AuditTest`, `EarlierReleasesTest`, `EarlierHistoryTest` and `EvictionAfterUpgradeTest` confirm the date, and old configurations get a key for Stripe | No assertion changed. They no longer show that an old release's data serves with no step by the operator |
+| `DamagedSourceTest` damages a piece's spare just before the restore | As strict |
+| `MeshOverSocketsTest` has new rows | They follow the handshake's new version, and keep both sides of each boundary |
+| `StripeNamesTest.aMoveThatWasSaved…` runs at version 7 | The behaviour changed at version 8, which `StripeDeparturesTest` covers with exact balances |
+| `ArchiveIdentityTest` compares copies before its move | A real node does that too. No assertion changed |
+| `TakenOverTest.returningNodesThatAreSlow…` and `StripeEarlyChargesTest.aPaymentThatIsMadeWhile…` lose `@KnownIssue` | Their bodies are unchanged |
+| Orders name their archive, and takeovers accept a loss | No judge changed. The seeds' operator now names the right archive or none, even with an old map, and never a stale one |
+| `aRestoreNoticesThatTheWholeArchiveWentBackInTime` and `aRestoreLearnsOfAMoveThatLeftNoNote` give way to two tests of takeovers | Narrower. A takeover is refused until its loss is accepted, but a restore that is no takeover still notices neither case |
+
+These tests had never been seen to fail. Each failed once the reader took its fix out, or put a fault in:
+
+- The first four of `GuardedStoreTest`, and all five of `BucketHabitsTest`.
+- In `CardsApiTest`, the generated refund id and the refund to a paid-out seller. In `StripeLookUpsTest`, all three cases of a 403.
+- In `LedgerTimeTest`, the five tests of an unconfirmed date, except for the row of a nine-minute stop, which is a control.
+- The five new tests of spares in `ArchiveRepairTest`.

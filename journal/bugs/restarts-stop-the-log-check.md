@@ -12,4 +12,4 @@
 
 **What is left.** If both copies are lost while no process lasts a minute, nothing notices until one does.
 
-**Test.** `ArchiveRepairTest.aLostChunkIsWrittenAgainThoughNoProcessLastsAMinute`, which was an expected failure.
+**Test.** `ArchiveRepairTest.aLostChunkIsReadFromItsSpareWhileNoProcessLastsAMinuteAndComesBackLater`, which was an expected failure.

@@ -166,6 +166,7 @@ final class ArchiveRepairTest {
         archive.takeCheckpoints();
         spoil(archive.store, chunk, true);
         archive.script.runFor(130);
+        assertThat(archive.store.chunks()).contains(chunk);
         assertThat(archive.balanceAt(time)).isEqualTo(2);
     }
 
@@ -223,7 +224,7 @@ final class ArchiveRepairTest {
     }
 
     @Test
-    void aLostChunkIsWrittenAgainThoughNoProcessLastsAMinute() throws IOException {
+    void aLostChunkIsReadFromItsSpareWhileNoProcessLastsAMinuteAndComesBackLater() throws IOException {
         archive.depositAndShip();
         long time = archive.depositAndShip();
         String chunk = archive.store.chunks().getLast();
@@ -236,6 +237,8 @@ final class ArchiveRepairTest {
             archive.script.runFor(45);
         }
         assertThat(archive.balanceAt(time)).isEqualTo(2);
+        archive.script.runFor(130);
+        assertThat(archive.store.chunks()).contains(chunk);
     }
 
     @ParameterizedTest

@@ -79,6 +79,8 @@ final class RolledBackDisksTest extends ArchivedShard {
             List<Machine> machines = small.cluster.ids().stream().map(small.cluster::machine).toList();
             small.depositAndShip();
             if (bothElect) machines.forEach(Machine::losePower);
+            // Two chunks must be shipped before the leader hands over, or else the terms alone tell the histories apart.
+            if (isPruned) small.bucket.chunkEvery = Duration.ofMillis(100);
             var copies = machines.stream().map(machine -> machine.disk().snapshot()).toList();
             small.script.start(0, 1, 2);
             small.depositAndShip();
