@@ -22,7 +22,6 @@ import org.payledger.server.archive.ClusterArchive;
 import org.payledger.server.archive.ShardArchive;
 import org.payledger.server.shipping.CopyRequest;
 import org.payledger.server.volumes.VolumeFiles;
-import org.payledger.testkit.KnownIssue;
 
 /** Damage to the archive is found while the nodes can still make up for it. */
 final class ArchiveRepairTest {

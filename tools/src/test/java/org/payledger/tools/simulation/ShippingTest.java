@@ -22,7 +22,6 @@ import org.payledger.server.config.NodeDirectory;
 import org.payledger.server.shipping.ArchiveTerms;
 import org.payledger.server.shipping.CopyRequest;
 import org.payledger.simulator.Machine;
-import org.payledger.testkit.KnownIssue;
 import org.payledger.tools.chaos.history.Operation;
 import org.payledger.tools.chaos.history.Operation.Pay;
 
