@@ -164,3 +164,4 @@ its test. Those that are still open say so.
 | [One layer before every store](store-layer.md) | A deadline, retries and one meaning for each error, and a trial of each bucket |
 | [A spare of each chunk of log](spare-chunks.md) | A second copy in the same archive, a scrub with no cursor, and which copy is right if they differ |
 | [Serving only versions 7 and 8](serving-versions-7-and-8.md) | Older versions are replayed but not served, so such a cluster stops once |
+| [One fence](one-fence.md) | The same code claims the archive for a forced quorum and for a takeover |

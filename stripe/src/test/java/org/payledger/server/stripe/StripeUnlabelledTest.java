@@ -20,6 +20,7 @@ import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Notice;
 import org.payledger.server.api.Notification;
 import org.payledger.server.healing.CatchUp;
+import org.payledger.testkit.KnownIssue;
 
 /** Charges with no label, which the ledger knows from notifications in its own format. */
 class StripeUnlabelledTest extends StripeScript {
@@ -88,7 +89,15 @@ class StripeUnlabelledTest extends StripeScript {
     }
 
     @Test
-    void soDoesARefundAndOnlyOnce() throws Exception {
+    @KnownIssue(symptom = "the merchant's money.*5000")
+    void aDisputeThatComesBeforeTheNotificationAppliesWithIt() throws IOException {
+        restart(true, true);
+        disputeBeforeTheNotification();
+        assertThat(rig.available("card")).as("the merchant's money").isEqualTo(3_000);
+    }
+
+    @Test
+    void aRefundThatComesBeforeTheNotificationAppliesOnlyOnce() throws Exception {
         restart(true, true);
         Sale sale = unlabelled("usd");
         sale.refund(500);
