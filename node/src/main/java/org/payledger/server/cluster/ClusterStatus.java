@@ -200,7 +200,8 @@ public record ClusterStatus(String version, int clusterVersion, int node, long m
             else if (replica.map(NodeReport.Replica::problem).isEmpty() && placement.members().contains(holder))
                 behind.add(holder);
         }
-        if (leader == null && !caughtUp.isEmpty()) {
+        // If every holder has answered, the lead is only changing hands.
+        if (leader == null && !caughtUp.isEmpty() && !reports.keySet().containsAll(placement.holders())) {
             problems.add("Shard " + id + "'s leader does not answer this node, but the nodes " + caughtUp
                     + " follow it.");
         } else if (leader == null && !placement.members().isEmpty()) {

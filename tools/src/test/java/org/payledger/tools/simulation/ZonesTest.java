@@ -3,7 +3,10 @@ package org.payledger.tools.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.ClusterStatus;
@@ -63,6 +66,24 @@ final class ZonesTest {
             script.runFor(15);
             assertThat(status(script, 2).problems()).anyMatch(problem -> problem.contains("force-quorum"))
                     .noneMatch(problem -> problem.contains("link"));
+        }
+    }
+
+    /** The reports are not of one moment, so each may come from a node that does not lead just then. */
+    @Test
+    void aChangeOfLeaderIsNotTakenForALeaderThatDoesNotAnswer() {
+        try (var script = new Script(1)) {
+            script.runFor(10);
+            int leader = script.cluster.leadersOf(0).getFirst();
+            List<CompletableFuture<ClusterStatus>> seen = new ArrayList<>();
+            script.node(leader).hosts().forEach(host -> host.replica().transferLeadership((leader + 1) % 3));
+            for (int step = 0; step < 200; step++) {
+                seen.add(script.node(leader).survey());
+                script.cluster.scheduler.runFor(Duration.ofNanos(100_000));
+            }
+            script.runFor(5);
+            assertThat(seen.stream().flatMap(status -> status.join().problems().stream()))
+                    .noneMatch(problem -> problem.contains("does not answer")).contains("Shard 0 has no leader.");
         }
     }
 
