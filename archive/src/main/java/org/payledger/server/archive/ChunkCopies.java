@@ -41,7 +41,7 @@ record ChunkCopies(Folder folder, String cluster, int shard) {
     }
 
     Chunk.Head head(long first) throws IOException {
-        return folder.readEither(copy -> {
+        return readRight(copy -> {
             byte[] start = copy.read(Chunk.nameOf(first), 0, Chunk.HEAD_BYTES);
             boolean isLonger = start.length == Chunk.HEAD_BYTES && Chunk.bodyStart(start) > start.length;
             return open(copy, first, isLonger ? copy.read(Chunk.nameOf(first)) : start).head;
@@ -49,7 +49,7 @@ record ChunkCopies(Folder folder, String cluster, int shard) {
     }
 
     List<LogEntry> entries(long first) throws IOException {
-        return folder.readEither(copy -> whole(copy, first)).entries();
+        return readRight(copy -> whole(copy, first)).entries();
     }
 
     /** Adds a chunk unless its name is taken, and returns the head of the one that is there. */
@@ -87,6 +87,15 @@ record ChunkCopies(Folder folder, String cluster, int shard) {
         String name = Chunk.nameOf(chunk.head.first());
         if (keepsSpares) folder.spares().put(name, chunk.bytes, scratch);
         folder.put(name, chunk.bytes, scratch);
+    }
+
+    /** Prefers the spare, which is right if they differ. A fault names the first copy, which every chunk has had. */
+    private <T> T readRight(Folder.Reading<T> reading) throws IOException {
+        try {
+            return reading.from(folder.spares());
+        } catch (IOException _) {
+            return folder.readEither(reading);
+        }
     }
 
     private static List<Listed> chunksIn(Folder copy, long from, long to) throws IOException {

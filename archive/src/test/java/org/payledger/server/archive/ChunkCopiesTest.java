@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,9 +23,8 @@ class ChunkCopiesTest {
     @Test
     @KnownIssue(symptom = "mending.*symbolic links")
     void aCopyThatGivesAReadErrorIsMended() throws IOException {
-        var log = new ChunkCopies(new Folder(new DirectoryStore(root), "cluster-1/shard-0/"), "1", 0);
-        var end = new Standing(1, 0, 0, List.of(new Standing.Growth(1, 0)), 1, List.of(), List.of(), 0, null, null);
-        Chunk chunk = Chunk.of("1", 0, 1, List.of(new LogEntry(1, 1, 0, new byte[0])), end, null);
+        ChunkCopies log = log();
+        Chunk chunk = chunkOf(1);
         log.add(chunk, true);
         Path first = root.resolve(log.folder().path() + Chunk.nameOf(1));
         Files.delete(first);
@@ -33,5 +33,25 @@ class ChunkCopiesTest {
         assertThatCode(() -> log.mend(1, true, root.resolve("scratch"))).as("mending").doesNotThrowAnyException();
 
         assertThat(first).hasBinaryContent(chunk.bytes);
+    }
+
+    @Test
+    void aLateWriteOnTheNameOfALostFirstCopyIsNotRead() throws IOException {
+        ChunkCopies log = log();
+        log.add(chunkOf(3), true);
+        log.folder().delete(Chunk.nameOf(1));
+        log.folder().create(Chunk.nameOf(1), chunkOf(2).bytes);
+
+        assertThat(log.head(1).last()).isEqualTo(3);
+        assertThat(log.entries(1)).hasSize(3);
+    }
+
+    private ChunkCopies log() {
+        return new ChunkCopies(new Folder(new DirectoryStore(root), "cluster-1/shard-0/"), "1", 0);
+    }
+
+    private static Chunk chunkOf(int entries) throws IOException {
+        var end = new Standing(1, 0, 0, List.of(new Standing.Growth(1, 0)), 1, List.of(), List.of(), 0, null, null);
+        return Chunk.of("1", 0, 1, Collections.nCopies(entries, new LogEntry(1, 1, 0, new byte[0])), end, null);
     }
 }
