@@ -5,6 +5,7 @@
 **Cause.** Beside one sure voter, a failure to read the archive was no objection, and a voter that was away counted towards a sure majority. A sure voter shows that no quorum was forced, but not that no restore took over.
 
 **Fix.** Every election without a majority of sure, active voters reads the archive, and waits if it cannot.
+`status` does not advise a forced quorum for a shard that waits so, since `skip-archive` loses no payment.
 
 **Not chosen.** Abstaining until a reading succeeds [stopped rolling restarts](blind-voter-revives-replaced-cluster.md). Here a restarted node still follows a leader. With a lease, an outage of the archive would stop every payment.
 

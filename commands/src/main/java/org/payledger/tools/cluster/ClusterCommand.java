@@ -238,7 +238,7 @@ public final class ClusterCommand {
     }
 
     @Command(name = "skip-archive", description = {
-            "Let shards start after a full stop, though the archive cannot be read.",
+            "Let shards that wait for the archive elect a leader, though it cannot be read.",
             "Run it on a node that waits for the archive. It counts on every node, for a minute. If a quorum was forced, a cluster restored or disks put back meanwhile, money can be spent twice."})
     void skipArchive(
             @Option(names = "--dir", paramLabel = "D", required = true, description = "The node's directory.") Path dir)

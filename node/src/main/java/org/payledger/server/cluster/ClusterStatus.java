@@ -222,7 +222,11 @@ public record ClusterStatus(String version, int clusterVersion, int node, long m
     private static Optional<String> remedy(int shard, List<Integer> holders, Map<Integer, NodeReport> reports) {
         List<Integer> silent = holders.stream().filter(node -> !reports.containsKey(node)).sorted().toList();
         List<Integer> running = holders.stream().filter(reports::containsKey).sorted().toList();
-        if (silent.isEmpty()
+        // Such a replica has its votes, and names a step that loses no payment.
+        boolean waitsForArchive = running.stream()
+                .anyMatch(node -> Optional.ofNullable(reports.get(node)).flatMap(report -> report.replicaOf(shard))
+                        .filter(NodeReport.Replica::waitsForArchive).isPresent());
+        if (silent.isEmpty() || waitsForArchive
                 || silent.stream().anyMatch(node -> CutLinks.isHeardByAnother(node, shard, holders, reports)))
             return Optional.empty();
         return Optional.of("Shard " + shard + " waits for the nodes " + silent

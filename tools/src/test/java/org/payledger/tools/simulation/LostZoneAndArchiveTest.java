@@ -59,6 +59,7 @@ final class LostZoneAndArchiveTest {
             var status = cluster.running().getFirst().survey();
             cluster.demand("the status", status::isDone);
             List<String> problems = status.join().problems();
+            assertThat(problems).noneMatch(problem -> problem.contains("force-quorum"));
             NodeProcess waiting = cluster.running().stream().filter(node -> problems.stream()
                     .anyMatch(problem -> problem.startsWith("Node " + node.id + ",")
                             && problem.contains("`payledger cluster skip-archive` on this node")))
