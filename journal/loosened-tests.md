@@ -952,6 +952,8 @@ These tests had never been seen to fail. Each failed once the reader took its fi
 
 ### Changes after that reading
 
+The reader saw these too, but for the restored expected failure.
+
 - `HiddenStopsTest.aHoldOnANewShardWaits…` and `MovedKeysTest.theSourcesStopsDoNotAddUp` passed only because a new shard followed an unconfirmed leap. The operator now confirms the clocks, and no assertion changed.
 - `StripeUnlabelledTest.aDisputeThatComesBeforeTheNotificationAppliesToo` demands the right balance only after healing's next recheck. Its former demand, of that balance at once, stays as an expected failure.
 - `AllowanceTest` counts the rechecks too, with the same limits.

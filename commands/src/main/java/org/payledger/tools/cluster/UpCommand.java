@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.client.ClientBuilder;
 import org.payledger.client.LedgerClient;
 import org.payledger.client.LedgerException;
+import org.payledger.ledger.model.ClockTolerance;
 import org.payledger.ledger.protocol.UncheckedStop;
-import org.payledger.ledger.shard.time.ClockJumps;
 import org.payledger.server.auth.Secrets;
 import org.payledger.server.auth.WebhookVerifier;
 import org.payledger.server.cluster.ClusterMap;
@@ -132,7 +132,7 @@ public final class UpCommand implements Callable<Integer> {
         try {
             Instant time = advanceTime(client, Instant.EPOCH);
             Instant now = Instant.now();
-            if (ChronoUnit.MICROS.between(time, now) <= ClockJumps.LONGEST_OUTAGE_MICROS)
+            if (ChronoUnit.MICROS.between(time, now) <= ClockTolerance.LONGEST_OUTAGE_MICROS)
                 advanceTime(client, now);
             else
                 reportUnconfirmed("this machine's clock is over seven days ahead of ledger time, which is " + time);

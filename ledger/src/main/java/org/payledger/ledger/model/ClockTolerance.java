@@ -4,6 +4,9 @@ import java.util.concurrent.TimeUnit;
 
 /** How far the nodes' clocks may be from a trusted one, if they are to tell how long a stop lasted. */
 public final class ClockTolerance {
+    /** Ledger time follows no date that is further ahead than this, until an operator moves it. */
+    public static final long LONGEST_OUTAGE_MICROS = TimeUnit.DAYS.toMicros(7);
+
     private ClockTolerance() {}
 
     /** Whether clocks that are so far behind count as right. Any further behind could hide as much of a stop. */

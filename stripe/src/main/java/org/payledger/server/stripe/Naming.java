@@ -20,7 +20,6 @@ import org.payledger.ledger.model.SaleIds;
 import org.payledger.ledger.model.Sequel;
 import org.payledger.ledger.model.Tracked;
 import org.payledger.ledger.model.TransactionId;
-import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.server.api.Notification;
 import org.payledger.server.routing.BackgroundGateway;
 import tools.jackson.databind.JsonNode;
@@ -164,7 +163,7 @@ final class Naming {
     }
 
     private boolean hasConditionalMoves() {
-        return ledger.gateway().clusterVersion() >= RuleVersion.V0_8.number();
+        return ledger.gateway().clusterVersion() >= Gateway.VERSION_8;
     }
 
     private boolean mayConfirmAnother(PaymentName left) {

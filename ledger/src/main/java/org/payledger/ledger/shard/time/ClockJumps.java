@@ -2,6 +2,7 @@ package org.payledger.ledger.shard.time;
 
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.model.ClockTolerance;
 import org.payledger.ledger.shard.state.Header;
 import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.ledger.shard.state.Stopwatch;
@@ -13,7 +14,6 @@ import org.payledger.ledger.shard.state.Stopwatch;
  */
 public final class ClockJumps {
     static final long TOLERANCE_MICROS = TimeUnit.SECONDS.toMicros(1);
-    public static final long LONGEST_OUTAGE_MICROS = TimeUnit.DAYS.toMicros(7);
 
     private final Header header;
     private final boolean founding;
@@ -39,7 +39,7 @@ public final class ClockJumps {
     public long timeOfEntry(long leaderClockMicros, @Nullable Stopwatch stopwatch, long longestLeapMicros) {
         long seen = header.clock + Math.max(1, header.ageing.seenUntil(stopwatch));
         boolean ignored = header.follows(RuleVersion.V0_4) && (header.clock > 0 || !founding)
-                && leaderClockMicros - seen > Math.min(longestLeapMicros, LONGEST_OUTAGE_MICROS);
+                && leaderClockMicros - seen > Math.min(longestLeapMicros, ClockTolerance.LONGEST_OUTAGE_MICROS);
         dates = new Dates(leaderClockMicros, Math.max(0, doubtMicros), Math.max(0, -doubtMicros), ignored);
         if (ignored) return seen;
         // Half of the clocks are too few to make it leap, or to slow it.

@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.model.ClockTolerance;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Gap;
@@ -72,7 +73,7 @@ public final class OldClockJumps {
         dates = ofEntry;
         boolean downtimeCounts = !header.follows(RuleVersion.V0_4) && !header.ageing.watchedUntil(stopwatch);
         note(header.clock + header.ageing.seenUntil(stopwatch), time,
-                downtimeCounts ? ClockJumps.LONGEST_OUTAGE_MICROS : TOLERANCE_MICROS);
+                downtimeCounts ? ClockTolerance.LONGEST_OUTAGE_MICROS : TOLERANCE_MICROS);
         long seen = header.ageing.seenUntil(stopwatch);
         if (runsSlowAt(time)) slowing.ran(time, Math.max(0, header.clock + seen - time));
         lags.note(time, lagBehindClocks(time));
