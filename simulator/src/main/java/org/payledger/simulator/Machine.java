@@ -30,6 +30,7 @@ public final class Machine {
     private SimulatedDisk memory;
     private @Nullable SimulatedProcess process;
     private long bootId;
+    private long heldBackNanos;
     private int boots;
     private long bootNanos;
     private long clockErrorMicros;
@@ -125,6 +126,17 @@ public final class Machine {
     /** Sets how long after its first task a turn typically begins. */
     public void setTurnDelay(Duration typical) {
         turnNanos = typical.toNanos();
+    }
+
+    /** Has the work that a worker is now doing end so much later, as if the answer to a call were slow to come. */
+    public void holdBackWork(Duration delay) {
+        heldBackNanos = delay.toNanos();
+    }
+
+    long takeHeldBackNanos() {
+        long nanos = heldBackNanos;
+        heldBackNanos = 0;
+        return nanos;
     }
 
     public Duration turnDelay() {

@@ -65,7 +65,7 @@ final class SimulatedLoop implements Loop {
         var result = new CompletableFuture<T>();
         scheduler.after(machine.workNanos(workers), () -> machine.whenDiskAnswers(() -> process.whenRunning(() -> {
             Runnable completion = perform(work, result);
-            scheduler.after(machine.workNanos(workers), () -> execute(completion));
+            scheduler.after(machine.workNanos(workers) + machine.takeHeldBackNanos(), () -> execute(completion));
         })));
         return result;
     }

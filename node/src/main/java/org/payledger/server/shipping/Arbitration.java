@@ -46,7 +46,7 @@ final class Arbitration implements Arbiter {
      * @param ends one for each stretch
      * @param listedNanos when the claims were asked for
      */
-    private record Reading(List<LastState> ends, Claims claims, long listedNanos) {
+    private record Reading(ArchiveCheck.Trail trail, List<LastState> ends, Claims claims, long listedNanos) {
         @Nullable
         LastState endOf(History history) {
             return LastState.furthestOf(history, ends).orElse(null);
@@ -58,8 +58,6 @@ final class Arbitration implements Arbiter {
 
     private static final Logger LOG = LoggerFactory.getLogger(Arbitration.class);
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
-    /** An older listing allows no election, since a claim may have been made while its answer hung or the node was paused. */
-    private static final long OLDEST_LISTING_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private static final String WENT_BACK = "the archive holds entries that no replica has, so the shard's disks have gone"
             + " back in time. Bring the later disks back, or run `payledger cluster force-quorum` on this node, which"
@@ -161,12 +159,15 @@ final class Arbitration implements Arbiter {
         ArchiveSettings settings = map.archive();
         if (settings == null) return completedFuture(Optional.empty());
         return Chore.DONE.thenComposeAsync(_ -> read(group, settings, map), loop).thenComposeAsync(reading -> {
-            if (loop.nanoTime() - reading.listedNanos > OLDEST_LISTING_NANOS)
-                return CompletableFuture.failedFuture(new IOException(settings.location() + " answers too slowly"));
             Optional<String> objection = objectionOfClaims(group, history, settings);
             return objection.isPresent()
                     ? completedFuture(objection)
-                    : objectionOfLog(group, reading.endOf(history), settings);
+                    : objectionOfLog(group, reading.endOf(history), settings).thenComposeAsync(
+                            ofLog -> ofLog.isPresent()
+                                    ? completedFuture(ofLog)
+                                    : freshClaims(reading, settings)
+                                            .thenApply(_ -> objectionOfClaims(group, history, settings)),
+                            loop);
         }, loop).exceptionallyComposeAsync(failure -> mayDoWithout(group, settings)
                 .thenApply(may -> objectionOfClaims(group, history, settings).or(() -> may
                         ? Optional.empty()
@@ -177,6 +178,20 @@ final class Arbitration implements Arbiter {
                                 + " `payledger cluster skip-archive` on this node. If the archive is lost for good, do that"
                                 + " first, and then begin a new one with `payledger cluster archive`"))),
                 loop);
+    }
+
+    /**
+     * Completes once the node knows a listing that was asked for within its patience, which is less than a claimant waits. An
+     * older one may lack a claim that was made while its answer hung or the node was paused.
+     */
+    private CompletableFuture<?> freshClaims(Reading reading, ArchiveSettings settings) {
+        long askedNanos = loop.nanoTime();
+        if (askedNanos - reading.listedNanos <= PATIENCE_NANOS) return Chore.DONE;
+        return briefly(learnFrom(() -> claimsAlong(reading.trail), claims -> claims), settings)
+                .thenComposeAsync(_ -> loop.nanoTime() - askedNanos <= PATIENCE_NANOS
+                        ? completedFuture(true)
+                        : CompletableFuture.failedFuture(new IOException(settings.location() + " answers too slowly")),
+                        loop);
     }
 
     /** Reads the claims as often as a leader uploads. A node that only follows does too, since its leaders may be unable to. */
@@ -289,7 +304,7 @@ final class Arbitration implements Arbiter {
             for (ClusterArchive archive : trail.archives())
                 ends.addAll(LastState.ofEachStretch(archive.shard(shard)));
             long listedNanos = loop.nanoTime();
-            return new Reading(ends, claimsAlong(trail), listedNanos);
+            return new Reading(trail, ends, claimsAlong(trail), listedNanos);
         }, Reading::claims), reading -> briefly(reading, settings));
     }
 

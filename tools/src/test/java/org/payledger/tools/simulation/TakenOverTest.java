@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -128,6 +129,24 @@ final class TakenOverTest extends ArchivedShard {
         script.start(1, 2);
 
         assertNeverLed();
+    }
+
+    /** A takeover can claim the archive and end while such an answer is on its way. */
+    @Test
+    void aListingOfTheClaimsThatComesLaterThanATakeoverWaitsElectsNobody() throws IOException {
+        cluster.ids().forEach(id -> cluster.machine(id).losePower());
+        var delay = new AtomicReference<>(Duration.ofSeconds(7));
+        archive.bucket.apart.put(Bucket.SETTINGS.location(), node -> archive.store.failing(() -> {
+            cluster.machine(node).holdBackWork(delay.get());
+            return SimulatedStore.Luck.ANSWERED;
+        }, Runnable::run));
+        script.runFor(20);
+        script.start(0, 1, 2);
+
+        assertNeverLed();
+
+        delay.set(Duration.ofSeconds(2));
+        assertThat(archive.balanceAfterADeposit()).isEqualTo(2);
     }
 
     @Test
