@@ -55,6 +55,7 @@ record ArchiveScripts(Stage stage, Testbed bed) {
         stage.await("node " + node + " to listen", () -> stage.listens(node));
         int exitCode = stage.commands().exitCode(new OrderScripts(stage, bed).startOrder(node, List.of(shard)));
         stage.await("the forced shard to serve", () -> !stage.status(node).isMissingNode() && stage.acceptsRoot(node));
+        stage.noteForced(List.of(shard));
         stage.findings().expect(ARCHIVE,
                 exitCode == 0
                         && stage.commands().printed().substring(before).contains("now has what the archive holds"),

@@ -46,13 +46,15 @@ record OrderScripts(Stage stage, Testbed bed) {
     /** The order is given on a stopped node, but the others return. An hour later all reboot, and that node starts first. */
     void stale() throws IOException, InterruptedException, TimeoutException {
         orderAndReturn();
+        Duration later = Duration.ofHours(1);
         for (int node : bed.nodes()) {
-            bed.machine(node).set(CLOCK_OFFSET_SECONDS, Duration.ofHours(1).toSeconds());
+            bed.machine(node).set(CLOCK_OFFSET_SECONDS, later.toSeconds());
             bed.reboot(node);
         }
         stage.start(List.of(0));
         stage.tempt(List.of(0));
         stage.start(bed.nodes());
+        stage.advanceTime(later);
     }
 
     /** The same, with no time between: the order is still fresh when the node starts, but the others have moved on. */
@@ -141,6 +143,7 @@ record OrderScripts(Stage stage, Testbed bed) {
         }
         force(survivors);
         stage.start(bed.nodes());
+        stage.endResending();
     }
 
     /** The two nodes that were given up were not lost after all. They return together, at first out of the survivor's reach. */
@@ -200,6 +203,7 @@ record OrderScripts(Stage stage, Testbed bed) {
                 JsonNode shards = stage.status(node).path("shards");
                 if (!shards.isEmpty() && shards.valueStream().allMatch(shard -> shard.path("leader").isNumber())
                         && stage.acceptsRoot(node)) {
+                    stage.noteForced(ordered);
                     return;
                 }
                 Thread.sleep(200);

@@ -15,6 +15,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +30,7 @@ import org.payledger.server.auth.Secrets;
 import org.payledger.tools.chaos.check.Checker;
 import org.payledger.tools.chaos.check.Findings;
 import org.payledger.tools.chaos.fault.ArchiveFaults;
+import org.payledger.tools.chaos.fault.Machine;
 import org.payledger.tools.chaos.fault.Testbed;
 import org.payledger.tools.chaos.history.Exchange;
 import org.payledger.tools.chaos.history.History;
@@ -36,6 +38,7 @@ import org.payledger.tools.chaos.history.Operation;
 import org.payledger.tools.chaos.history.Operation.OpenAccount;
 import org.payledger.tools.chaos.history.Operation.Pay;
 import org.payledger.tools.chaos.history.Reply;
+import org.payledger.tools.chaos.history.Rules;
 import org.payledger.tools.chaos.history.Views.Transaction;
 import org.payledger.tools.chaos.load.Clients;
 import org.payledger.tools.chaos.load.Health;
@@ -64,6 +67,7 @@ public final class Stage implements AutoCloseable {
     private final Testbed bed;
     private final String archiveOption;
     private boolean evicts;
+    private int firstShardLosses;
     private final Commands commands;
     private final Recorder recorder = new Recorder();
     private final Findings findings = new Findings();
@@ -110,7 +114,8 @@ public final class Stage implements AutoCloseable {
         } catch (TimeoutException e) {
             findings.fail(RECOVERY, "gave up waiting: " + e.getMessage());
         }
-        var history = new History(recorder.exchanges(), recorder.listings(), feed);
+        var history = new History(recorder.exchanges(), recorder.listings(), feed, Rules.DEFAULTS,
+                firstShardLosses);
         Checker.check(history, findings);
         Files.writeString(directory.resolve("report.txt"), findings.toString());
         if (findings.broken().isEmpty()) bed.discardData();
@@ -133,14 +138,10 @@ public final class Stage implements AutoCloseable {
     /** Every node must come to serve again. Then each write that is still unknown is settled, and all is read back. */
     private List<List<Transaction>> finish() throws IOException, InterruptedException, TimeoutException {
         awaitHealth();
-        Set<Operation> unknown = new LinkedHashSet<>();
-        for (Exchange exchange : recorder.exchanges()) {
-            if (exchange.operation() instanceof Operation.Write && exchange.reply().unknown())
-                unknown.add(exchange.operation());
-        }
-        for (Operation write : unknown)
+        for (Operation write : unknownWrites())
             insist(bed.nodes(), write);
         pay(bed.nodes());
+        if (firstShardLosses > 0) awaitHealingGap();
         step("read everything back");
         try (var clients = new Clients(settings(bed.cluster().urls()), bed.cluster().webhookSecret(),
                 new Population(0, 0), 1, 0, recorder)) {
@@ -149,6 +150,51 @@ public final class Stage implements AutoCloseable {
             health.audit(findings);
             return feed;
         }
+    }
+
+    private Set<Operation> unknownWrites() {
+        Set<Operation> unknown = new LinkedHashSet<>();
+        for (Exchange exchange : recorder.exchanges()) {
+            if (exchange.operation() instanceof Operation.Write && exchange.reply().unknown())
+                unknown.add(exchange.operation());
+        }
+        return unknown;
+    }
+
+    /** Notes that these shards had lost their quorums, and have been forced. */
+    void noteForced(List<Integer> shards) {
+        if (shards.contains(0)) firstShardLosses++;
+    }
+
+    /** Healing lists a loss of shard 0 only once the shard has been mended. */
+    private void awaitHealingGap() throws InterruptedException, TimeoutException {
+        String loss = "forced quorum " + firstShardLosses + " of shard 0";
+        await("healing to list " + loss, () -> {
+            Reply reply = teller.unrecorded(0, Request.get("/v1/exceptions"));
+            return reply.succeeded() && reply.as(JsonNode.class).toString().contains(loss);
+        });
+    }
+
+    /** Sends again each write that had no answer, and then says that none is left, as the manual asks after a forced quorum. */
+    void endResending() throws IOException, InterruptedException, TimeoutException {
+        awaitHealth();
+        step("send again, and end resending");
+        for (Operation write : unknownWrites())
+            attempt(0, write);
+        commands.insist(clusterCommand("end-resending"), Map.of());
+    }
+
+    /** Runs {@code advance-time} on a machine whose clock is this far ahead, like the nodes'. */
+    void advanceTime(Duration ahead) throws IOException, InterruptedException, TimeoutException {
+        awaitHealth();
+        step("advance time");
+        Machine machine = Machine.create(bed.machine(0).library(), directory.resolve("operator-machine"));
+        machine.set(Machine.Setting.CLOCK_OFFSET_SECONDS, ahead.toSeconds());
+        commands.insist(clusterCommand("advance-time"), machine.environment());
+    }
+
+    private List<String> clusterCommand(String name) {
+        return List.of("cluster", name, "--cluster=" + bed.cluster().root().resolve("cluster.json"));
     }
 
     ArchiveTrial archiveTrial() {

@@ -43,6 +43,20 @@ final class ExceptionCheckTest {
     }
 
     @Test
+    void eachForcedQuorumOfShard0ListsOneHealingGapAndNothingElseDoes() {
+        String list = "list stripe-connect";
+        String detail = "forced quorum 1 of shard 0 may have lost connected accounts";
+        ListedException gap = open("healing_gap", list, detail);
+        holds(listing(new Story().forceFirstShard(), gap));
+        breaks(EXCEPTIONS, listing(new Story(), gap));
+        breaks(EXCEPTIONS, listing(new Story().forceFirstShard()));
+        for (ListedException other : List.of(open("healing_gap", list, detail + " again"),
+                open("healing_gap", list, detail.replace('1', '2')), open("healing_gap", "list stripe", detail),
+                open("healing_gap", list, "healing did not read the events"), open("unmatched", list, detail)))
+            breaks(EXCEPTIONS, listing(new Story().forceFirstShard(), gap, other));
+    }
+
+    @Test
     void theFirstNoteStandsAndHidesNoLargerExcess() {
         Fact dispute = Fact.ofDispute("lost", "dp", 600);
         Supplier<Story> closed = () -> overRefunded().ask(new CloseException(EXCESS.id(), "mine"),

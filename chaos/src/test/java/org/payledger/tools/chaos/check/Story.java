@@ -31,6 +31,7 @@ final class Story {
     final List<List<Transaction>> feed = List.of(new ArrayList<>(), new ArrayList<>());
     private long now;
     private int transactions;
+    private int firstShardLosses;
 
     Story() {
         ask(new OpenAccount("ann", "customer", "USD", 1000, 0), created("ann"));
@@ -54,6 +55,11 @@ final class Story {
     Story pass(int realSeconds, int ledgerSeconds) {
         now += realSeconds * 1_000_000_000L;
         transactions += ledgerSeconds;
+        return this;
+    }
+
+    Story forceFirstShard() {
+        firstShardLosses++;
         return this;
     }
 
@@ -96,7 +102,7 @@ final class Story {
 
     Findings check() {
         var findings = new Findings();
-        Checker.check(new History(exchanges, listings, feed, Rules.DEFAULTS.asFinalized()), findings);
+        Checker.check(new History(exchanges, listings, feed, Rules.DEFAULTS.asFinalized(), firstShardLosses), findings);
         return findings;
     }
 
