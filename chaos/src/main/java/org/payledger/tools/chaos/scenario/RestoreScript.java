@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -139,6 +140,8 @@ final class RestoreScript {
         try (var teller = new Teller(LoadSettings.of(cluster.urls(), cluster.apiKey()), cluster.webhookSecret(),
                 recorder)) {
             cluster.startAll();
+            stage.commands().insist(List.of("cluster", "advance-time", "--cluster=" + root.resolve("cluster.json")),
+                    Map.of());
             for (int node : bed.nodes())
                 teller.attempt(node, new UseApiKey(revokedSecret, UseApiKey.Purpose.PAY_OUT));
             // Callers do not wait for each other, so a write may come before the one that made its id.
