@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * How often a metered list may be read. Stripe allots 500 reads for each transaction in 30 days, and at least 10,000.
  *
- * <p>Two passes that rest for {@link #LONGEST_PAUSE} and the {@linkplain Sweep sweeps} make 8,241 reads in that time.
- * Any earlier read spends a credit, of which 360 come with time and 50 with each transaction.
+ * <p>Two passes that rest for {@link #LONGEST_PAUSE} and the {@linkplain Sweep sweeps} make 7,605 reads in that time.
+ * Any earlier read spends a credit, of which 2,000 come with time and 50 with each transaction.
  * That is within the allocation at every volume, and
  * leaves most of a busy account's to its owner. Credits are spent only soon after the list or the ledger has changed.
  * Any thread may use it.
@@ -21,7 +21,7 @@ final class Allowance {
 
     /** A list of so many accounts that this is reached has transactions enough to pay for it. */
     private static final Duration LONGEST_STRETCH = Duration.ofDays(1);
-    private static final Duration TIME_PER_CREDIT = Duration.ofHours(2);
+    private static final Duration TIME_PER_CREDIT = Duration.ofDays(30).dividedBy(2_000);
     private static final int CREDITS_PER_TRANSACTION = 50;
     private static final int FIRST_CREDITS = 100;
     private static final int MAX_CREDITS = 2_000;
@@ -43,7 +43,6 @@ final class Allowance {
 
     /** A pause that leaves as many reads as the given one would if a round took one. */
     Duration stretch(Duration pause) {
-        if (pause.compareTo(LONGEST_STRETCH) >= 0) return pause;
         return Collections.min(List.of(pause.multipliedBy(readsPerRound.getAsInt()), LONGEST_STRETCH));
     }
 

@@ -103,14 +103,6 @@ public interface EventList {
         return this;
     }
 
-    /**
-     * The events that may have been acknowledged before their payment was known, if nothing applies them once it is. That
-     * list gives them even for a window of undelivered events.
-     */
-    default Optional<EventList> forRecheck() {
-        return Optional.empty();
-    }
-
     /** The most events that a page may be asked for. */
     int largestPage();
 

@@ -44,13 +44,11 @@ public final class Healer implements AutoCloseable {
             passes.add(new Pass(plan, list, host, allowance, losses));
         }
         for (Sweep sweep : Sweep.over(list)) {
-            passes.add(new Pass(sweep.plan(backfill, readers, allowance),
-                    list.forSweep(host.ledger(), !sweep.equals(Sweep.FIRST)), host, allowance, losses));
+            var plan = new Pass.Plan(sweep.name(), true, Math.toIntExact(sweep.age().toSeconds()), backfill, readers,
+                    true, () -> allowance.stretch(sweep.rest()));
+            passes.add(
+                    new Pass(plan, list.forSweep(host.ledger(), !sweep.equals(Sweep.FIRST)), host, allowance, losses));
         }
-        // Each of these events may ask the processor, so one reader leaves room for the look-ups of new events.
-        list.forRecheck().ifPresent(early -> Sweep.RECHECKS
-                .forEach(sweep -> passes
-                        .add(new Pass(sweep.plan(backfill, 1, allowance), early, host, allowance, losses))));
         passes.forEach(pass -> threads.add(Thread.ofVirtual().name("healing").start(pass)));
         threads.add(Thread.ofVirtual().name("healing").start(losses));
         if (list.metered()) threads.add(Thread.ofVirtual().name("healing").start(() -> watchLedger(host, allowance)));

@@ -2,11 +2,9 @@ package org.payledger.server.stripe;
 
 import java.time.Instant;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
-import org.payledger.server.healing.EventList;
 import org.payledger.server.healing.Remote;
 import org.payledger.server.http.Problem;
 import org.payledger.server.routing.BackgroundGateway;
@@ -25,18 +23,6 @@ final class ConnectedEventList extends StripeEventList {
         this.accounts = accounts;
         this.ledger = ledger;
         unread = new UnreadAccounts(api, ledger, accounts);
-    }
-
-    private ConnectedEventList(ConnectedEventList whole) {
-        super(whole);
-        accounts = whole.accounts;
-        ledger = whole.ledger;
-        unread = whole.unread;
-    }
-
-    @Override
-    public Optional<EventList> forRecheck() {
-        return Optional.of(new ConnectedEventList(this));
     }
 
     @Override

@@ -30,42 +30,18 @@ class StripeEventList implements EventList {
             "charge.dispute.created", "charge.dispute.updated", "charge.dispute.closed",
             "charge.dispute.funds_withdrawn", "charge.dispute.funds_reinstated");
 
-    static final String FILTER = filterOf(TYPES);
-
-    /** These take money back. If their charge has no label, a later notification may yet say from which payment. */
-    private static final String RECHECKED = filterOf(TYPES.stream()
-            .filter(type -> type.contains("refund") || type.contains("dispute") || type.equals("charge.failed"))
-            .toList());
+    static final String FILTER = IntStream.range(0, TYPES.size())
+            .mapToObj(i -> "&types%5B" + i + "%5D=" + TYPES.get(i)).collect(Collectors.joining());
 
     private final Remote api;
     private final StripeEvents events;
     private final Executor thread;
-    private final boolean rechecks;
 
     /** @param ledger the healing gateway */
     StripeEventList(Remote api, StripeEvents events, BackgroundGateway ledger) {
         this.api = api;
         this.events = events;
         thread = ledger.thread();
-        rechecks = false;
-    }
-
-    /** Makes another list's {@link #forRecheck}. */
-    StripeEventList(StripeEventList whole) {
-        api = whole.api;
-        events = whole.events;
-        thread = whole.thread;
-        rechecks = true;
-    }
-
-    private static String filterOf(List<String> types) {
-        return IntStream.range(0, types.size()).mapToObj(i -> "&types%5B" + i + "%5D=" + types.get(i))
-                .collect(Collectors.joining());
-    }
-
-    @Override
-    public Optional<EventList> forRecheck() {
-        return Optional.of(new StripeEventList(this));
     }
 
     @Override
@@ -101,8 +77,8 @@ class StripeEventList implements EventList {
     /** @param account a connected one, or empty */
     final CompletableFuture<Page> readOf(String account, Window window, @Nullable String cursor, int limit) {
         String path = "/v1/events?limit=" + limit + "&created%5Bgte%5D=" + window.from()
-                + (window.to() == Window.NO_END ? "" : "&created%5Blt%5D=" + window.to())
-                + (rechecks ? RECHECKED : FILTER + (window.undeliveredOnly() ? "&delivery_success=false" : ""))
+                + (window.to() == Window.NO_END ? "" : "&created%5Blt%5D=" + window.to()) + FILTER
+                + (window.undeliveredOnly() ? "&delivery_success=false" : "")
                 + (cursor == null ? "" : "&starting_after=" + URLEncoder.encode(cursor, UTF_8));
         return api.get(path, StripeApi.headers(account)).thenApply(answer -> page(answer, window, account));
     }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -21,7 +20,7 @@ class AllowanceTest {
         var now = new AtomicLong();
         var allowance = new Allowance(() -> Instant.ofEpochSecond(now.get()), () -> accounts);
         long[] lastRead = new long[2];
-        long reads = accounts * Stream.concat(Sweep.within(Duration.ofDays(30)).stream(), Sweep.RECHECKS.stream())
+        long reads = accounts * Sweep.within(Duration.ofDays(30)).stream()
                 .mapToLong(sweep -> MONTH / allowance.stretch(sweep.rest()).toSeconds()).sum();
         while (now.addAndGet(STEP) <= MONTH) {
             boolean transaction = transactions > 0 && now.get() % (MONTH / transactions) < STEP;

@@ -5,21 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.stripe.model.Event;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ExecutionException;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Notice;
 import org.payledger.server.api.Notification;
-import org.payledger.server.healing.CatchUp;
 import org.payledger.testkit.KnownIssue;
 
 /** Charges with no label, which the ledger knows from notifications in its own format. */
@@ -68,59 +62,12 @@ class StripeUnlabelledTest extends StripeScript {
         return events;
     }
 
-    /** Each wait has a new healer, as after a restart. The last is for an event that Stripe delivered three days late. */
-    @ParameterizedTest
-    @CsvSource({"true, 10, 2, ", "false, 10, 2, ", "true, 300, 7, ", "true, 1440, 26, ", "true, 5760, 121, ",
-            "true, 1440, 26, " + StripeRig.LISTED_ACCOUNT})
-    void aDisputeThatComesBeforeTheNotificationAppliesToo(boolean ignoreUnnamed, int minutesEarly, int hoursAtMost,
-            @Nullable String connected) throws Exception {
-        restart(true, ignoreUnnamed);
-        rig.account.connected = connected;
-        Sale sale = unlabelled("usd");
-        sale.withdraw(sale.inquire(2_000), "needs_response");
-        rig.push();
-        healAfter(Duration.ZERO);
-        healAfter(Duration.ofMinutes(minutesEarly));
-        confirm(rig.payByCard("card", 5_000), sale);
-        assertThat(rig.available("card")).isEqualTo(5_000);
-        healAfter(Duration.ofHours(hoursAtMost));
-        assertThat(rig.available("card")).as("the merchant's money").isEqualTo(3_000);
-        assertThat(rig.exceptions()).isEmpty();
-    }
-
     @Test
     @KnownIssue(symptom = "the merchant's money.*5000")
-    void aDisputeThatComesBeforeTheNotificationAppliesWithIt() throws IOException {
+    void aDisputeThatComesBeforeTheNotificationAppliesToo() throws IOException {
         restart(true, true);
         disputeBeforeTheNotification();
         assertThat(rig.available("card")).as("the merchant's money").isEqualTo(3_000);
-    }
-
-    @Test
-    void aRefundThatComesBeforeTheNotificationAppliesOnlyOnce() throws Exception {
-        restart(true, true);
-        Sale sale = unlabelled("usd");
-        sale.refund(500);
-        unlabelled("usd").refund(700);
-        rig.push();
-        healAfter(Duration.ofMinutes(10));
-        confirm(rig.payByCard("card", 5_000), sale);
-        for (int hours : List.of(3, 144)) {
-            healAfter(Duration.ofHours(hours));
-            assertThat(rig.available("card")).isEqualTo(4_500);
-            assertThat(rig.exceptions()).isEmpty();
-        }
-    }
-
-    /** Heals until the events are so old. Stripe has delivered them all, and its clock goes with the ledger's. */
-    private void healAfter(Duration age) throws InterruptedException, ExecutionException {
-        Instant now = Instant.ofEpochSecond(rig.account.second).plus(age);
-        rig.api.clock = () -> now;
-        rig.answers = query -> query.parameters().containsKey("delivery_success")
-                ? "{\"data\":[],\"has_more\":false}"
-                : rig.account.answer(query);
-        CatchUp.to(now, rig.stripe.eventLists(rig.background).get(rig.account.connected == null ? 0 : 1),
-                rig.background);
     }
 
     @ParameterizedTest
