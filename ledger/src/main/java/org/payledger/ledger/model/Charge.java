@@ -19,15 +19,8 @@ import org.payledger.codec.Since;
 public record Charge(String account, String id, String currency, long amount, long captured, long created,
         boolean trusted, @Since(6) @Nullable Boolean ownFormat, @Since(7) @Nullable Release release,
         @Since(7) @Nullable Move move) {
-    /**
-     * @param time ledger time, which orders the moves of one charge
-     * @param conditional present if the notice may only wait, and must not touch a payment that the key has made
-     */
-    public record Move(long time, boolean away, @Since(8) @Nullable Boolean conditional) {
-        public Move(long time, boolean away) {
-            this(time, away, null);
-        }
-    }
+    /** @param time ledger time, which orders the moves of one charge */
+    public record Move(long time, boolean away) {}
 
     public Charge(String account, String id, String currency, long amount, long captured, long created,
             boolean trusted) {
@@ -55,10 +48,6 @@ public record Charge(String account, String id, String currency, long amount, lo
     /** Whether it is a named charge of which no captured total is known. */
     public boolean lacksTotal() {
         return captured == 0 && !id.isEmpty();
-    }
-
-    public boolean movesConditionally() {
-        return move != null && move.conditional != null;
     }
 
     public boolean hasOwnFormat() {

@@ -50,14 +50,6 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
             agrees &= lookUp(file, naming, sighting);
             if (opened.mayHaveGoneBack() && (file.hasUnsentRelease() || !file.labels.astray().isEmpty()))
                 new Recollection(ledger, naming, file).recallSent();
-            if (naming.awaitsDecision()) {
-                if (opened.save(file.stored(), List.of(), asked) == Saving.OVERTAKEN) continue;
-                if (!naming.decideMove(event)) {
-                    agrees = false;
-                    opened.save();
-                    continue;
-                }
-            }
             List<Notice> notices = file.send(version7);
             // Of two nodes that have asked Stripe at once, the second to save must ask again.
             Saving saving = opened.save(file.stored(), notices, asked);

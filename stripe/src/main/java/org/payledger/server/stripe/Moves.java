@@ -43,11 +43,6 @@ record Moves(List<PaymentName> former, List<String> refused, String leftKey, Str
         return new Moves(former, refused, leftKey, event.name(), byCancellation);
     }
 
-    /** The charge stays with the key that it was leaving. */
-    Moves takenBack() {
-        return new Moves(former, refused, "", "", byCancellation);
-    }
-
     Moves namedByCancellation(boolean alone) {
         return new Moves(former, refused, leftKey, failedBy, alone);
     }

@@ -137,44 +137,6 @@ final class Naming {
         return isFilesSale(payment) || isCorrected(label, payment);
     }
 
-    /** Whether the charge is leaving a key, and may yet have to stay. Its new name must hear nothing until then. */
-    boolean awaitsDecision() {
-        return file.moves.isUnfinished() && hasConditionalMoves();
-    }
-
-    /**
-     * Lets the shard of the key that the charge is leaving decide. If that key has paid first, the charge goes back to it.
-     * Call it once the move is saved, and save the decision before acting on it. Returns whether the charge leaves.
-     */
-    boolean decideMove(Envelope event) {
-        var left = new PaymentName(file.moves.leftKey(), true);
-        // A move from before version 8 may have told the new payment already.
-        if (mayConfirmAnother(left) && !leavesUnpaid(left)
-                && find(file.payment).filter(this::hasThisCharge).isEmpty()) {
-            contradict(left, Objects.requireNonNull(file.name), "");
-            file.name = left;
-            file.vouched = false;
-            file.moves = file.moves.takenBack();
-            keyHasPayment();
-            return false;
-        }
-        file.moves = file.moves.finishedBy(event);
-        return true;
-    }
-
-    private boolean hasConditionalMoves() {
-        return ledger.gateway().clusterVersion() >= Gateway.VERSION_8;
-    }
-
-    private boolean mayConfirmAnother(PaymentName left) {
-        return !madeBy(left, file.payment) && !isRefusedKey(left);
-    }
-
-    /** Leaves the charge's departure under a key. Returns false, and changes nothing, if that has a payment. */
-    private boolean leavesUnpaid(PaymentName key) {
-        return deliver(key, file.failureUnderLeftKey(new Charge.Move(now(), true, true))) != Delivery.APPLIED;
-    }
-
     /**
      * Fails the charge under a key that it has left, since what waits there would confirm a second payment. From version
      * 7 a payment that comes later takes none of it. That is final, so call it only once the file is saved. Returns as
@@ -186,18 +148,15 @@ final class Naming {
         PaymentName name = Objects.requireNonNull(file.name);
         contradict(left, name,
                 "; it follows that one, and has failed for any payment that the first key makes");
-        if (mayConfirmAnother(left) && !(hasConditionalMoves() && leavesUnpaid(left)) && !wasSpared(left))
-            deliver(left, file.failureUnderLeftKey(version7 ? new Charge.Move(now(), true) : null));
+        // A repeat must not fail a sale that was spared the charge.
+        boolean spared = !file.moves.failedBy().isEmpty()
+                && sale(resolve(left, Long.MAX_VALUE)).filter(found -> !hasThisCharge(found)).isPresent();
+        if (!spared && !madeBy(left, file.payment) && !isRefusedKey(left))
+            deliver(left, file.failureUnderLeftKey(version7, now()));
         if (version7 && name.byKey() && file.payment.isEmpty() && file.moves.former().contains(name))
             file.returnToKey(now()).ifPresent(notice -> deliver(name, notice));
         file.moves = file.moves.finishedBy(event);
         return false;
-    }
-
-    /** A repeat must not fail a sale that came after the charge had left. */
-    private boolean wasSpared(PaymentName left) {
-        return !file.moves.failedBy().isEmpty()
-                && sale(resolve(left, Long.MAX_VALUE)).filter(found -> !hasThisCharge(found)).isPresent();
     }
 
     /**

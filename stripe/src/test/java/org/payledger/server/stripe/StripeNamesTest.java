@@ -354,9 +354,7 @@ class StripeNamesTest extends StripeScript {
     }
 
     @Test
-    void aMoveThatWasSavedIsFinishedByTheNextEventBeforeVersion8() throws IOException {
-        restart(true, false, RuleVersion.V0_7);
-        rig.ledger.announce(RuleVersion.V0_7.number());
+    void aMoveThatWasSavedIsFinishedByTheNextEvent() {
         Sale sale = rig.sale("first", 10_000).pay();
         rig.push();
         var opened = new ChargeFiles().open(rig.background, "", sale.charge.getId());

@@ -2,7 +2,6 @@ package org.payledger.ledger.shard.orders;
 
 import java.security.MessageDigest;
 import java.util.List;
-import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.KeyHash;
@@ -58,8 +57,6 @@ public final class KeyedNotices {
         return switch (known) {
             case Reply.Found(Tracked found) when Payments.takesNotices(found.recorded())
                     && !reuse.isSuspect(command.notice(), command.listed(), found.recorded()) -> {
-                if (command.notice() instanceof Notice.Failed(Charge charge, _) && charge.movesConditionally())
-                    yield Reply.OK;
                 Reply reply = payments.apply(found, command.notice(), command.evidence());
                 // Aids are for the executing shard alone, so they come only with the claim's time.
                 yield Payments.isDone(reply) || command.claimTime() != 0 ? reply : keyed.claimed(key);
