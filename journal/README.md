@@ -165,3 +165,4 @@ its test. Those that are still open say so.
 | [A spare of each chunk of log](spare-chunks.md) | A second copy in the same archive, a scrub with no cursor, and which copy is right if they differ |
 | [Serving only versions 7 and 8](serving-versions-7-and-8.md) | Older versions are replayed but not served, so such a cluster stops once |
 | [One fence](one-fence.md) | The same code claims the archive for a forced quorum and for a takeover |
+| [The fault test on the way to 0.8.0](fault-runs-of-0.8.0.md) | Every run, and what failed |

@@ -952,8 +952,16 @@ These tests had never been seen to fail. Each failed once the reader took its fi
 
 ### Changes after that reading
 
-The reader saw these too, but for the restored expected failure.
+The reader saw these too.
 
 - `HiddenStopsTest.aHoldOnANewShardWaits…` and `MovedKeysTest.theSourcesStopsDoNotAddUp` passed only because a new shard followed an unconfirmed leap. The operator now confirms the clocks, and no assertion changed.
-- `StripeUnlabelledTest.aDisputeThatComesBeforeTheNotificationAppliesToo` demands the right balance only after healing's next recheck. Its former demand, of that balance at once, stays as an expected failure.
-- `AllowanceTest` counts the rechecks too, with the same limits.
+- The changes to `StripeNamesTest`, `StripeEarlyChargesTest`, `StripeUnlabelledTest` and `AllowanceTest` were undone with [their fixes](trials/stripe-races/README.md).
+
+The scenarios changed last. A model that did not write these changes read the one to the judge.
+
+| Test | Change | Reason |
+|---|---|---|
+| `UnmatchedCheck` | After a scenario has made shard 0 lose its quorum and forced it, it requires exactly one `healing_gap` for `list stripe-connect` that starts "forced quorum N of shard 0 may have lost connected accounts", for each such loss. The script counts the losses, and waits up to 90 s for the last entry before it reads back. Any other gap fails as before, and so does this one in any other run | The scenarios' nodes now heal from a stand-in for Stripe, and healing lists this loss on purpose |
+| The scenario `stale-order` | Once all nodes are back, the operator runs `cluster advance-time` on a machine whose clock is an hour ahead, like the nodes'. Its checks are the same | The runbook asks for it after a reboot with a leap of over ten minutes |
+| The scenario `rival-orders` | Once all nodes are back, it sends each unanswered write again, and runs `cluster end-resending`. Its checks are the same | The manual asks for it after a forced quorum. Until then a payout that does not fit gets 503 |
+| The scenarios `restored-backup` and `destroyed-cluster` | The operator runs `cluster advance-time` once the restored nodes have started. Their checks are the same | The manual asks for it, since no restored hold can be captured until then |

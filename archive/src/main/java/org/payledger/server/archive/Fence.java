@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -60,6 +61,8 @@ public final class Fence {
     private final Set<String> superseded;
     /** The first whole reading of each archive, with which later ones are compared. */
     private final Map<ClusterArchive, Reading> baselines = new HashMap<>();
+    /** The archives to which its own claim was written. */
+    private final Set<ClusterArchive> claimed = new HashSet<>();
     private @Nullable String own;
 
     private Fence(List<ClusterArchive> archives, @Nullable Integer onlyShard, Set<String> superseded) {
@@ -85,7 +88,7 @@ public final class Fence {
     /**
      * Reads the claims and the ends of the logs.
      *
-     * @throws IOException if an archive cannot be read, and what could be read shows no objection
+     * @throws IOException if an archive cannot be read or lacks this fence's claim, and what could be read shows no objection
      */
     public Optional<Objection> watch() throws IOException {
         List<Objection> found = new ArrayList<>();
@@ -114,13 +117,19 @@ public final class Fence {
     /** Writes a claim that is all in its name. After a failure it stands wherever it was written, and may yet appear elsewhere. */
     public void claim(String name) throws IOException {
         own = name;
-        inEachArchive(archive -> Claims.make(archive, name));
+        inEachArchive(archive -> {
+            Claims.make(archive, name);
+            claimed.add(archive);
+        });
     }
 
     /** The same for a claim that has more to say. */
     void claim(String name, Contents contents) throws IOException {
         own = name;
-        inEachArchive(archive -> archive.store().create(Claims.objectOf(archive, name), contents.in(archive)));
+        inEachArchive(archive -> {
+            archive.store().create(Claims.objectOf(archive, name), contents.in(archive));
+            claimed.add(archive);
+        });
     }
 
     /** Takes back a claim that never served, even if its write has yet to arrive. It may be repeated. */
@@ -144,6 +153,8 @@ public final class Fence {
             if (before != null && Extent.haveGrown(before.logs.getOrDefault(shard, List.of()), log))
                 found.add(new Objection(Sign.UPLOAD, archive, claims));
         }
+        if (own != null && claimed.contains(archive) && !claims.names().contains(own))
+            throw new IOException(archive.store().describe(Claims.objectOf(archive, own)) + " is missing");
         baselines.putIfAbsent(archive, new Reading(claims, logs));
     }
 
@@ -171,9 +182,12 @@ public final class Fence {
             throw new IOException(failures.stream().map(FileFailures::describe).collect(Collectors.joining("; ")));
     }
 
-    /** A bare mount point would look silent, and would take a claim or its withdrawal, which no node could then read. */
+    /**
+     * A bare mount point would look silent, and would take a claim or its withdrawal, which no node could then read. It may hold
+     * claims that were being written as it was unmounted.
+     */
     private static void requireMounted(ClusterArchive archive) throws IOException {
-        if (archive.store().list(archive.folder()).isEmpty())
+        if (archive.store().list(archive.folder()).stream().allMatch(each -> each.name().equals(Claims.FOLDER)))
             throw new IOException(archive.store().describe(archive.folder()) + " is missing");
     }
 }

@@ -1,6 +1,7 @@
 package org.payledger.server.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -77,6 +78,25 @@ final class FenceTest {
         assertThat(Extent.haveGrown(List.of(pruned), List.of())).isFalse();
         assertThat(Extent.haveGrown(List.of(pruned), List.of(new Extent(live, List.of(), upload(1, 1), null))))
                 .isTrue();
+    }
+
+    @Test
+    void aMountPointThatHoldsOnlyStrayClaimsIsNoArchive(@TempDir Path bare) throws IOException {
+        var stray = new ClusterArchive(new DirectoryStore(bare), "old");
+        Claims.withdraw(stray, Claims.ofTakeOver("earlier"));
+
+        assertThatThrownBy(() -> Fence.aroundShard(stray, 0).watch()).hasMessageContaining("is missing");
+    }
+
+    @Test
+    void aClaimThatDidNotReachTheArchiveFencesNothing() throws IOException {
+        String name = Claims.ofTakeOver("new");
+        takeOver.claim(name);
+        assertThat(signOf(takeOver)).isEmpty();
+
+        archive.store().delete(Claims.objectOf(archive, name));
+
+        assertThatThrownBy(takeOver::watch).hasMessageContaining("is missing");
     }
 
     private static Optional<Sign> signOf(Fence fence) throws IOException {
