@@ -70,3 +70,7 @@ but the 84 that both skipped. Both compiled 2,041 files with the linters, and Sp
   minutes behind the simulations.
 - Maven's `--fail-at-end` skips the modules that depend on a failed one. `--fail-never` runs them but exits with 0, so
   `./check` demands `BUILD SUCCESS` in each part's log.
+
+## The modules as they are now
+
+At 4d0b018b, `.ci/run` passed in 7 min 43 s on a nearly quiet machine, with 4,823 tests and 2,078 linted files. That was one run. Beside other work, at a load average of about 100, an earlier commit took 14 min 42 s.
