@@ -4,10 +4,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntToLongFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
@@ -35,6 +37,8 @@ final class ArchivedCopies {
     private final Map<Integer, ArchiveTerms> terms = new HashMap<>();
     /** The answers that a command has read, or that have excused an order. */
     private final Map<Holder, CopyRequest.Answer> heard = new HashMap<>();
+    /** As of the last look before an answer, since the seed may do further damage between that answer and the next look. */
+    private final Set<Holder> incomparable = new HashSet<>();
 
     /** When each shard last had a leader. */
     IntToLongFunction ledNanos = _ -> 0;
@@ -51,6 +55,7 @@ final class ArchivedCopies {
             Asked open = asked.get(shard);
             if (open == null) {
                 terms.remove(shard);
+                incomparable.removeIf(copy -> copy.shard() == shard);
                 if (cluster.lineages.hasARivalThatLooksLater(shard))
                     cluster.diary.reached.add(Rare.ARCHIVE_ASKED_BESIDE_A_RIVAL);
                 else if (random.nextBoolean()) return true;
@@ -63,8 +68,12 @@ final class ArchivedCopies {
             }
             if (open.node.isUp()) {
                 CopyRequest.Answer answer = open.request.outcome().orElse(null);
-                if (answer == null) return false;
                 var copy = new Holder(open.node.id, shard);
+                boolean wasComparable = !incomparable.remove(copy);
+                if (answer == null) {
+                    if (cluster.bucket.isDamaged() && !isComparable(copy)) incomparable.add(copy);
+                    return false;
+                }
                 if (answer.stage() == CopyRequest.Stage.UNDECIDED && termsFor(shard).preference() == null) {
                     terms.put(shard, Cluster.naming(cluster.map(),
                             cluster.lineages.isOfTheLatest(copy) || furthest(shard)
@@ -77,7 +86,7 @@ final class ArchivedCopies {
                 }
                 if (answer.news().toString().contains("If that is only behind")
                         && termsFor(shard).preference() != ArchiveTerms.Preference.ARCHIVE) {
-                    Aftermath.require(!isHeldBy(copy) && !spansLogOf(copy),
+                    Aftermath.require(!wasComparable || !isComparable(copy),
                             "only a copy that the archive cannot be compared with needs a preference: " + copy);
                     terms.put(shard, Cluster.naming(cluster.map(), ArchiveTerms.Preference.ARCHIVE));
                     open.request.make(cluster.map(), termsFor(shard));
@@ -106,6 +115,10 @@ final class ArchivedCopies {
     boolean explains(Holder copy, String refusal, long givenNanos) {
         if (refusal.contains("still gets uploads")) return hasHadAnUpload(copy.shard(), givenNanos);
         return namesAFault(refusal) || !isHeldBy(copy);
+    }
+
+    private boolean isComparable(Holder copy) {
+        return isHeldBy(copy) || spansLogOf(copy);
     }
 
     /** Whether sound chunks hold the place of every entry that may be the copy's last committed one. */

@@ -98,9 +98,11 @@ final class Lineages {
         if (cluster.invariants.mayBeRotten(node.id)) return;
         var holder = new Holder(node.id, host.number());
         if (status.caughtUp()) applied.put(holder, new Progress(status.forcedQuorums(), status.appliedIndex()));
-        // A leader may answer in the turn in which it stops leading.
-        Branch ledBefore = before.phase() == Phase.LEADING ? led.get(holder) : null;
-        if (ledBefore != null) ledBefore.reached.putIfAbsent(status.appliedIndex(), now());
+        // A leader still commits and answers while it hands over, and in the turn in which it stops leading.
+        Branch ledBefore = led.get(holder);
+        if (ledBefore != null && before.leader() == node.id)
+            ledBefore.reached.putIfAbsent(status.appliedIndex(), now());
+        if (before.leader() != node.id || status.leader() != node.id) led.remove(holder);
         if (status.phase() != Phase.LEADING) return;
         if (before.phase() != Phase.LEADING) led.remove(holder);
         StoredLog told = countedOn.remove(holder.shard());
