@@ -141,6 +141,8 @@ class BlockingLedger:
     partitions = _blocking(Ledger.partitions)
     feed = _blocking(Ledger.feed)
     feed_after = _blocking(Ledger.feed_after)
+    heads = _blocking(Ledger.heads)
+    admin_log = _blocking_pages(Ledger.admin_log)
     payments_with_reference = _blocking_pages(Ledger.payments_with_reference)
     payments_with_charge = _blocking_pages(Ledger.payments_with_charge)
     transactions_with_reference = _blocking_pages(Ledger.transactions_with_reference)

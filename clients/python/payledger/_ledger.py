@@ -218,6 +218,15 @@ class Ledger:
         """The page that follows a time. Go on with `feed` and its cursor."""
         return cast(api.FeedPage, await self._list(f"/v1/feed/{partition:d}", {"from": after}, timeout).page())
 
+    def admin_log(self, *, from_: Time | None = None, limit: int = _PAGE_ROWS,
+                  timeout: float | None = None) -> Pages[api.AdminLogEntry, api.Page[api.AdminLogEntry]]:
+        """Who changed keys, accounts' statuses, exceptions and the cluster, oldest first. It needs an admin key."""
+        return self._list("/v1/admin_log", {"from": from_, "limit": limit}, timeout)
+
+    async def heads(self, *, timeout: float | None = None) -> list[api.ChainHead]:
+        """The latest seal of each shard that has records."""
+        return cast("list[api.ChainHead]", (await self._get("/v1/heads", {}, "data", timeout))["data"])
+
     def _list(self, path: str, query: Mapping[str, object], timeout: float | None) -> Pages[Any, Any]:
         query = {"limit": _PAGE_ROWS, **query}
         return Pages(lambda cursor: self._get(path, {**query, "cursor": cursor}, "next_cursor", timeout))

@@ -150,6 +150,7 @@ class Transaction(_Labelled):
     hold: NotRequired[str]
     reverses: NotRequired[str]
     reversed_by: NotRequired[str]
+    actor: NotRequired[str]
     pending: NotRequired[list[Leg]]
     processor: NotRequired[str]
     account: NotRequired[dict[str, Any]]
@@ -264,3 +265,19 @@ class TrialBalance(TypedDict):
 class FirstAnswer(TypedDict):
     status: int
     body: dict[str, Any]
+
+
+class AdminLogEntry(TypedDict):
+    time: str
+    actor: NotRequired[str]
+    action: str
+    subject: str
+
+
+class ChainHead(TypedDict):
+    """A seal in a shard's journal. Its hash covers every record before its position."""
+
+    shard: int
+    position: int
+    time: str
+    hash: str

@@ -149,6 +149,8 @@ export interface Transaction extends Labelled {
   hold?: string;
   reverses?: string;
   reversed_by?: string;
+  /** The id of the API key whose attempt was executed. The answer to a write has none. */
+  actor?: string;
 }
 
 export interface NewRefund extends Labelled {
@@ -245,4 +247,20 @@ export interface TrialBalance {
 export interface FirstAnswer {
   status: number;
   body: Record<string, unknown>;
+}
+
+export interface AdminLogEntry {
+  time: string;
+  /** The id of the API key that asked for it. */
+  actor?: string;
+  action: string;
+  subject: string;
+}
+
+/** A seal in a shard's journal. Its hash covers every record before its position. */
+export interface ChainHead {
+  shard: number;
+  position: number;
+  time: string;
+  hash: string;
 }

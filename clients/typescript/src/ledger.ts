@@ -10,6 +10,7 @@ import {
   readDocument,
   readFirstAnswer,
   readId,
+  readList,
   readPage,
   readPartitions,
   readPastAccount,
@@ -256,6 +257,16 @@ export class Ledger {
   /** The page that follows a time. Go on with `feed` and its cursor. */
   feedAfter(partition: number, time: Date | string, options?: CallOptions): Promise<api.FeedPage> {
     return this.#feed(partition, { from: time instanceof Date ? time : text('a time', time) }, options);
+  }
+
+  /** Who changed keys, accounts' statuses, exceptions and the cluster, oldest first. It needs an admin key. */
+  adminLog(options?: Omit<ListOptions, 'to' | 'order'>): Pages<api.AdminLogEntry> {
+    return this.#list('/v1/admin_log', {}, options);
+  }
+
+  /** The latest seal of each shard that has records. */
+  heads(options?: CallOptions): Promise<api.ChainHead[]> {
+    return this.#get('/v1/heads', {}, options?.timeoutMs, readList<api.ChainHead>);
   }
 
   #feed(partition: number, query: Query, options?: CallOptions): Promise<api.FeedPage> {

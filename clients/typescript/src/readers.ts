@@ -65,3 +65,7 @@ export function readFirstAnswer({ status, body }: JsonObject): FirstAnswer | und
 export function readPartitions({ partitions }: JsonObject): number | undefined {
   return typeof partitions === 'number' ? partitions : undefined;
 }
+
+export function readList<T>({ data }: JsonObject): T[] | undefined {
+  return Array.isArray(data) ? data : undefined;
+}

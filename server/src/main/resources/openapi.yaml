@@ -776,6 +776,10 @@ paths:
       parameters:
         - {name: partition, in: path, required: true, schema: {type: integer, minimum: 0}}
         - $ref: '#/components/parameters/from'
+        - name: administration
+          in: query
+          description: Whether to show the records of type `administration` too, which needs an admin key.
+          schema: {type: boolean, default: false}
         - $ref: '#/components/parameters/cursor'
         - $ref: '#/components/parameters/limit'
       responses:
@@ -789,6 +793,57 @@ paths:
                 properties:
                   data: {type: array, items: {$ref: '#/components/schemas/Transaction'}}
                   next_cursor: {type: string}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/heads:
+    get:
+      operationId: listHeads
+      summary: Read the head of each shard's hash chain
+      description: Keep them, and `payledger verify --against` can tell later whether any record before them has changed.
+      responses:
+        '200':
+          description: The latest seal of each shard that has records. A seal follows a write by about a second.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [data]
+                properties:
+                  data: {type: array, items: {$ref: '#/components/schemas/ChainHead'}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/heads/{shard}:
+    get:
+      operationId: getHead
+      summary: Read an earlier head
+      description: It is 404 `head_not_found` if the shard has no seal at that position.
+      parameters:
+        - {name: shard, in: path, required: true, schema: {type: integer, minimum: 0}}
+        - {name: position, in: query, required: true, schema: {type: integer, format: int64, minimum: 1}}
+      responses:
+        '200':
+          description: The seal as it is stored.
+          content: {application/json: {schema: {$ref: '#/components/schemas/ChainHead'}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/admin_log:
+    get:
+      operationId: readAdminLog
+      summary: List who changed keys, accounts' statuses, exceptions and the cluster (admin)
+      description: Oldest first. It needs every shard.
+      parameters:
+        - $ref: '#/components/parameters/from'
+        - $ref: '#/components/parameters/cursor'
+        - $ref: '#/components/parameters/limit'
+      responses:
+        '200':
+          description: A page of the log.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [data, next_cursor]
+                properties:
+                  data: {type: array, items: {$ref: '#/components/schemas/AdminLogEntry'}}
+                  next_cursor: {$ref: '#/components/schemas/NextCursor'}
         default: {$ref: '#/components/responses/Problem'}
 
   /v1/api_keys:
@@ -820,6 +875,10 @@ paths:
               properties:
                 name: {type: string, minLength: 1, maxLength: 100}
                 role: {$ref: '#/components/schemas/Role'}
+                scopes:
+                  type: array
+                  items: {$ref: '#/components/schemas/Scope'}
+                  description: The writes that the key may make beyond its role, which must be `read-only` or `payments`.
                 secret:
                   type: string
                   pattern: '^plk_[0-9a-fA-F]{48}$'
@@ -1575,6 +1634,8 @@ components:
     Time: {type: string, format: date-time, examples: ['2027-01-05T14:30:00.000000Z']}
     NextCursor: {type: [string, 'null'], description: Null on the last page.}
     Role: {type: string, enum: [read-only, payments, read-write, admin]}
+    Scope: {type: string, enum: [accounts, payouts, top_ups, debts, risk, exceptions]}
+    Actor: {type: string, description: The id of the API key whose attempt was executed.}
     Metadata:
       type: object
       description: Part of the body that a key is bound to.
@@ -1729,7 +1790,7 @@ components:
         entries: {type: array, items: {$ref: '#/components/schemas/NetAmount'}}
     TransactionType:
       type: string
-      enum: [account, account_update, opening, payment, transfer, transaction, notification, refund, hold, hold_end, reversal, shortfall, repayment]
+      enum: [account, account_update, opening, payment, transfer, transaction, notification, refund, hold, hold_end, reversal, shortfall, repayment, administration]
     TransactionFact:
       type: object
       required: [type]
@@ -1767,6 +1828,9 @@ components:
         reverses: {type: string}
         reversed_by: {type: string, description: Only in a look-up by id.}
         account: {type: object, additionalProperties: true, description: The answer that the account's creation or update got.}
+        actor: {$ref: '#/components/schemas/Actor', description: "Absent in the answer to a write, and for notifications, the ledger's own work and records from before release 0.8.0."}
+        action: {type: string, description: Only in a record of the administrative log.}
+        subject: {type: string, description: Only in a record of the administrative log.}
     Hold:
       type: object
       required: [id, status, customer, merchant, amount, currency, metadata, expires, created]
@@ -1839,6 +1903,23 @@ components:
         text: {type: string}
         amount: {type: integer, format: int64, description: In minor units.}
         currency: {type: string, description: 'The amount''s currency. If it is absent, that is the currency of the subject.'}
+    AdminLogEntry:
+      type: object
+      required: [time, action, subject]
+      properties:
+        time: {$ref: '#/components/schemas/Time'}
+        actor: {$ref: '#/components/schemas/Actor', description: Absent for a node that joined with a token.}
+        action: {type: string, description: Such as `api_key.create`. Later releases may add more.}
+        subject: {type: string}
+    ChainHead:
+      type: object
+      required: [shard, position, time, hash]
+      properties:
+        shard: {type: integer}
+        position: {type: integer, format: int64}
+        time: {$ref: '#/components/schemas/Time'}
+        hash: {type: string, description: 'In hex, the SHA-256 chain over every record of the shard before this position.'}
+        archived: {type: boolean, description: Whether the seal has left the nodes with the old history. Only in a look-up by position.}
     ApiKey:
       type: object
       required: [id, name, role, enabled]
@@ -1846,6 +1927,7 @@ components:
         id: {type: string}
         name: {type: string}
         role: {$ref: '#/components/schemas/Role'}
+        scopes: {type: array, items: {$ref: '#/components/schemas/Scope'}, description: Absent if it has none.}
         enabled: {type: boolean, description: 'False once it is revoked, and after a restore or a forced quorum until it is turned on.'}
         created: {$ref: '#/components/schemas/Time', description: Absent for the key that the cluster began with.}
         secret: {type: string}
@@ -1861,7 +1943,7 @@ components:
         code:
           type: string
           enum: [invalid_request, unauthorized, forbidden, not_found, method_not_allowed, too_large, insufficient_funds,
-                 account_not_found, payment_not_found, transaction_not_found, hold_not_found, exception_not_found,
+                 account_not_found, payment_not_found, transaction_not_found, hold_not_found, exception_not_found, head_not_found,
                  api_key_not_found, verification_not_found, key_not_found, account_blocked,
                  currency_mismatch, wrong_account_kind, idempotency_key_expired,
                  idempotency_key_reused, account_exists, already_reversed, not_reversible, refund_exceeds_payment,

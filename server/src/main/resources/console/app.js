@@ -1,5 +1,6 @@
 // Signing in, and choosing the page from the address.
 
+import { accessPage } from './access.js';
 import { accountPage } from './account.js';
 import { get, meetNode, path, session } from './api.js';
 import { exceptionsPage } from './exceptions.js';
@@ -51,6 +52,7 @@ function page(signal) {
   const choice = Object.fromEntries(new URLSearchParams(query));
   if (name === 'accounts') return accountPage(argument, choice);
   if (name === 'trial-balance') return trialBalancePage(choice);
+  if (name === 'access') return accessPage(argument === 'all');
   if (name === 'find') return findPage(argument);
   if (name === 'exceptions') return exceptionsPage(argument === 'closed' ? 'closed' : 'open');
   return overviewPage(signal);

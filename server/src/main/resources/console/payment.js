@@ -14,11 +14,12 @@ const metadataCard = metadata => Object.keys(metadata ?? {}).length > 0 &&
 const payer = ({ customer, processor, currency }) => !processor ? accountLink(customer)
   : [customer && [accountLink(customer), ', '], 'by card from ', accountLink(`processor:${processor}:${currency}`)];
 
-function step({ type, fact, entries, pending, time: stamp }) {
+function step({ type, fact, entries, pending, actor, time: stamp }) {
   const event = fact?.type ?? type;
   return el('li', { class: tone(event.split('.').at(-1)) },
     el('div', { class: 'card-head' },
       el('h3', {}, words(event), ' ', el('span', { class: 'id' }, fact?.refund ?? fact?.dispute)), time(stamp)),
+    actor && muted(`By ${actor}`),
     entries.length ? entryTable(entries) : muted(pending ? 'Its money is no longer pending.' : 'No money moved.'));
 }
 
@@ -93,7 +94,8 @@ export async function transactionPage(id) {
     heading(words(transaction.type), transaction.id),
     card('Details', null, fields([['Time (UTC)', time(transaction.time)], ['Payment', link('payment')],
       ['Hold', link('hold')], ['Reverses', link('reverses')], ['Reversed by', link('reversed_by')],
-      ['Account', transaction.account && accountLink(transaction.account.id)], ['Reference', transaction.reference]])),
+      ['Account', transaction.account && accountLink(transaction.account.id)], ['Reference', transaction.reference],
+      ['API key', transaction.actor]])),
     card('Entries', null, entryTable(transaction.entries)),
     metadataCard(transaction.metadata),
   ];

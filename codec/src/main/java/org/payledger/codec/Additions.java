@@ -17,6 +17,9 @@ final class Additions extends Coder {
     /** The level of a record that can start with any bytes, and so needs a new tag to gain a component. */
     static final int CLOSED = -1;
 
+    /** How many bytes come before the number in the block of {@link Encoder#writeFixedAddition}. */
+    static final int FIXED_HEAD_BYTES = 6;
+
     private record Part(Method accessor, Coder coder, Since since) {}
 
     private final int level;
@@ -40,6 +43,11 @@ final class Additions extends Coder {
             parts.add(new Part(accessor, Coders.of(component.getAnnotatedType()), since));
         }
         absent = new Object[parts.size()];
+    }
+
+    /** Those bytes, from the highest: the mark, the level, one required component, nine bytes, and that it is present. */
+    static long fixedHead(int level) {
+        return 0x8000_0001_1201_0000L | (long) level << 40;
     }
 
     /** How many records within this one start at the same byte. It says whose block stands there. */

@@ -150,6 +150,22 @@ public final class Decoder {
         return at < end && bytes[at] == Additions.MARK ? readMarked(level, known) : null;
     }
 
+    /**
+     * Reads what {@link Encoder#writeFixedAddition} wrote, and makes no object.
+     *
+     * @param since the addition's cluster version
+     */
+    public long readFixedAddition(int level, int since) {
+        if (end - at < 3 || bytes[at] != Additions.MARK || bytes[at + 1] != 0 || bytes[at + 2] != level) return 0;
+        int from = skip(Additions.FIXED_HEAD_BYTES);
+        long value = readFixed();
+        long head = (long) Encoder.LONGS.get(bytes, from)
+                & -1L << Byte.SIZE * (Long.BYTES - Additions.FIXED_HEAD_BYTES);
+        if (head != Additions.fixedHead(level) || value == 0) throw new MalformedException("an unknown addition");
+        need(since);
+        return value;
+    }
+
     private @Nullable Decoder readMarked(int level, int known) {
         if (end - at < 3 || bytes[at + 1] != 0 || bytes[at + 2] != level) return null;
         skip(3);

@@ -94,6 +94,18 @@ public final class Encoder {
         if (added != 0) writeFixed(added);
     }
 
+    /**
+     * Writes the {@link Additions} of a record whose only one is a record of one {@link Fixed} number, for which 0 stands in
+     * place of null.
+     */
+    public void writeFixedAddition(int level, long value) {
+        if (value == 0) return;
+        reserve(Additions.FIXED_HEAD_BYTES + Long.BYTES);
+        LONGS.set(bytes, size, Additions.fixedHead(level));
+        size += Additions.FIXED_HEAD_BYTES;
+        writeFixed(value);
+    }
+
     public void writeFixed(long value) {
         reserve(Long.BYTES);
         LONGS.set(bytes, size, value);

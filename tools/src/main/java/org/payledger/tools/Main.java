@@ -21,6 +21,7 @@ import org.payledger.tools.cluster.StripeStandInCommand;
 import org.payledger.tools.cluster.UpCommand;
 import org.payledger.tools.drill.DrillCommand;
 import org.payledger.tools.export.ExportCommand;
+import org.payledger.tools.keys.AdminLogCommand;
 import org.payledger.tools.keys.KeysCommand;
 import org.payledger.tools.lookup.ExceptionsCommand;
 import org.payledger.tools.lookup.PaymentsCommand;
@@ -35,6 +36,7 @@ import org.payledger.tools.money.ReverseCommand;
 import org.payledger.tools.money.TransferCommand;
 import org.payledger.tools.processor.ProcessorCommand;
 import org.payledger.tools.reconcile.ReconcileCommand;
+import org.payledger.tools.verify.HeadsCommand;
 import org.payledger.tools.verify.VerifyCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -54,7 +56,8 @@ public final class Main {
             RefundCommand.class, HoldCommand.class, ReverseCommand.class, ShowCommand.class, StatementCommand.class,
             PaymentsCommand.class, ExceptionsCommand.class, SnapshotCommand.class, TrialBalanceCommand.class,
             ExportCommand.class,
-            VerifyCommand.class, BackupCommand.class, RestoreCommand.class, KeysCommand.class, BenchCommand.class,
+            VerifyCommand.class, HeadsCommand.class, AdminLogCommand.class, BackupCommand.class, RestoreCommand.class,
+            KeysCommand.class, BenchCommand.class,
             ChaosCommand.class, HelpCommand.class, ReconcileCommand.class, ProcessorCommand.class);
 
     private Main() {}

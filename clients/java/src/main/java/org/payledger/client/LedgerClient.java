@@ -8,6 +8,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -20,9 +21,11 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.client.model.Account;
 import org.payledger.client.model.AccountUpdate;
+import org.payledger.client.model.AdminLogEntry;
 import org.payledger.client.model.ApiKey;
 import org.payledger.client.model.Balance;
 import org.payledger.client.model.Capture;
+import org.payledger.client.model.ChainHead;
 import org.payledger.client.model.ExceptionCase;
 import org.payledger.client.model.FirstAnswer;
 import org.payledger.client.model.Hold;
@@ -338,17 +341,34 @@ public final class LedgerClient {
                 .apply(post(Query.of("/v1/exceptions/%s/close", id).text(), Map.of("note", note), "id", "note"));
     }
 
+    /** The administrative log after a time, or all of it for null, oldest first. It needs an admin key. */
+    public Pages<AdminLogEntry> adminLog(@Nullable Instant from) {
+        return list(Query.of("/v1/admin_log").with("from", from), AdminLogEntry.class);
+    }
+
+    /** The latest seal of each shard that has records. */
+    public List<ChainHead> heads() {
+        return all(Query.of("/v1/heads"), ChainHead.class);
+    }
+
     public List<ApiKey> apiKeys() {
         return all(Query.of("/v1/api_keys"), ApiKey.class);
     }
 
     /** Creates a key. Its secret is drawn here, so that a retry makes no second one. */
     public ApiKey createApiKey(String name, String role) {
+        return createApiKey(name, role, List.of());
+    }
+
+    /** @param scopes such as {@code payouts}, which add to a {@code read-only} or {@code payments} role */
+    public ApiKey createApiKey(String name, String role, List<String> scopes) {
         byte[] secret = new byte[API_KEY_BYTES];
         new SecureRandom().nextBytes(secret);
-        return as(ApiKey.class).apply(post("/v1/api_keys",
-                Map.of("name", name, "role", role, "secret", "plk_" + HexFormat.of().formatHex(secret)), "id",
-                "secret"));
+        Map<String, Object> body = new HashMap<>(
+                Map.of("name", name, "role", role, "secret", "plk_" + HexFormat.of().formatHex(secret)));
+        // A node of an earlier release would refuse the field.
+        if (!scopes.isEmpty()) body.put("scopes", scopes);
+        return as(ApiKey.class).apply(post("/v1/api_keys", body, "id", "secret"));
     }
 
     public void revokeApiKey(String id) {

@@ -2,8 +2,11 @@ package org.payledger.tools.keys;
 
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.payledger.client.LedgerException;
 import org.payledger.server.auth.ApiKey;
 import org.payledger.server.auth.ApiKeys;
@@ -28,15 +31,24 @@ public final class KeysCommand {
     @Command(description = "Create a key and print its secret, which cannot be shown again.")
     void create(@Parameters(paramLabel = "NAME", description = "Who or what will hold it.") String name,
             @Option(names = "--role", required = true, paramLabel = "ROLE", description = "read-only, payments, read-write or admin.") String role,
+            @Option(names = "--scope", paramLabel = "SCOPE", split = ",", description = "A write that it may make beyond a read-only or payments role:"
+                    + " accounts, payouts, top_ups, debts, risk or exceptions. Give as many as it needs.") @Nullable List<String> scopes,
             @Mixin ClusterOptions cluster, @Mixin Output output) {
-        output.fields(cluster.client().createApiKey(name, role));
+        output.fields(cluster.client().createApiKey(name, role, Objects.requireNonNullElse(scopes, List.of())));
     }
 
     @Command(description = "List the keys that have not been revoked.")
     void list(@Mixin ClusterOptions cluster, @Mixin Output output) {
         JsonNode keys = cluster.client().get(PATH, "data").required("data");
-        List<String> columns = List.of("id", "role", "enabled", "created", "name");
-        output.table(columns, keys.valueStream().map(key -> columns.stream().map(key::path).toList()).toList(), keys);
+        List<String> columns = new ArrayList<>(List.of("id", "role", "enabled", "created", "name"));
+        if (keys.valueStream().anyMatch(key -> key.has("scopes"))) columns.add(2, "scopes");
+        output.table(columns,
+                keys.valueStream().map(key -> columns.stream().map(key::path).map(KeysCommand::cell).toList()).toList(),
+                keys);
+    }
+
+    private static Object cell(JsonNode value) {
+        return value.isArray() ? String.join(",", value.valueStream().map(JsonNode::asString).toList()) : value;
     }
 
     @Command(description = "Turn on a key that a restore or a forced quorum turned off. Make sure that it was never revoked.")

@@ -93,6 +93,7 @@ public final class Views {
                     .text("time", transaction.time()).text("payment", transaction.payment())
                     .text("hold", transaction.hold()).text("reverses", transaction.reverses())
                     .text("reversed by", transaction.reversedBy()).text("reference", transaction.reference())
+                    .text("actor", transaction.actor())
                     .metadata(transaction.metadata()).all);
             output.out().println();
             output.table(List.of("account", "amount"), transaction.entries().stream()

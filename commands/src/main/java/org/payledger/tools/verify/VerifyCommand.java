@@ -1,11 +1,13 @@
 package org.payledger.tools.verify;
 
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import org.payledger.client.LedgerClient;
 import org.payledger.tools.cli.ClusterOptions;
 import org.payledger.tools.cli.CommandFailure;
@@ -26,6 +28,10 @@ public final class VerifyCommand implements Callable<Integer> {
     @Option(names = "--history", description = "Also read the history that has left the nodes, from the archive.")
     private boolean history;
 
+    @Option(names = "--against", paramLabel = "FILE", description = "Also check that the chains still have the heads that"
+            + " payledger heads wrote to this file.")
+    private @Nullable Path against;
+
     @Mixin
     private ClusterOptions cluster;
 
@@ -37,7 +43,9 @@ public final class VerifyCommand implements Callable<Integer> {
         long startNanos = System.nanoTime();
         boolean wrong = false;
         try {
+            KeptHeads kept = against == null ? null : KeptHeads.read(against);
             JsonNode report = follow(cluster.client());
+            if (kept != null) kept.compare(cluster.client(), history, report.asObject());
             wrong = !report.required("findings").isEmpty();
             double seconds = (System.nanoTime() - startNanos) / 1e9;
             output.print(report, () -> describe(report, seconds));
@@ -67,10 +75,11 @@ public final class VerifyCommand implements Callable<Integer> {
         out.printf(Locale.ROOT, "Read %,d records, %,d sub-accounts and %,d keys on %,d replicas in %.1f s.%n",
                 count(report, "records"), count(report, "sub_accounts"), count(report, "keys"),
                 count(report, "replicas"), seconds);
+        if (report.has("heads")) out.println("Heads that match: " + count(report, "heads") + ".");
         JsonNode findings = report.required("findings");
         if (!findings.isEmpty()) {
             output.table(List.of("kind", "node", "shard", "finding"), findings.valueStream()
-                    .map(row -> List.of(row.required("kind"), row.required("node"), row.required("shard"),
+                    .map(row -> List.of(row.required("kind"), row.path("node"), row.required("shard"),
                             row.required("subject").asString() + " " + row.required("detail").asString()))
                     .toList());
         }

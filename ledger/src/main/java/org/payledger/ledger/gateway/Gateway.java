@@ -47,7 +47,10 @@ import org.payledger.ledger.gateway.orders.KeyedRequests;
 import org.payledger.ledger.gateway.orders.OperatorsWord;
 import org.payledger.ledger.gateway.orders.Submitter;
 import org.payledger.ledger.model.AccountDefinition;
+import org.payledger.ledger.model.Act;
+import org.payledger.ledger.model.Actor;
 import org.payledger.ledger.model.Case;
+import org.payledger.ledger.model.ChainHead;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Ids;
 import org.payledger.ledger.model.LedgerRules;
@@ -152,6 +155,11 @@ public final class Gateway {
         return switchedOn.getAsInt();
     }
 
+    /** Whether the cluster has switched on actors and the administrative log. */
+    public boolean keepsActors() {
+        return clusterVersion() >= Actor.SINCE;
+    }
+
     public int shards() {
         return calls.shards();
     }
@@ -167,7 +175,12 @@ public final class Gateway {
     }
 
     public CompletableFuture<Outcome<AccountDefinition>> createAccount(AccountDefinition definition) {
-        return new Creation(calls, fetcher, definition).start();
+        return createAccount(definition, null);
+    }
+
+    public CompletableFuture<Outcome<AccountDefinition>> createAccount(AccountDefinition definition,
+            @Nullable Actor actor) {
+        return new Creation(calls, fetcher, definition, actor).start();
     }
 
     /** Executes an order at most once for its key. A replay gives the same transaction or refusal. */
@@ -179,7 +192,7 @@ public final class Gateway {
      * @param wanted whether the caller still waits; if not, an order that meets contention is left undecided
      */
     public CompletableFuture<Outcome<Recorded>> submit(String key, Order order, BooleanSupplier wanted) {
-        FutureOutcome outcome = new FutureOutcome(wanted);
+        FutureOutcome outcome = new FutureOutcome(wanted, Actor.NONE);
         keyed.submit(key, order, outcome, false);
         return outcome;
     }
@@ -364,7 +377,13 @@ public final class Gateway {
 
     /** A shard's transactions later than {@code from}, in order. The cursor is never null; no data means caught up. */
     public CompletableFuture<Page<Recorded>> feed(int shard, @Nullable Long from, @Nullable String cursor, int limit) {
-        return Futures.attempt(() -> listings.feed(shard, from, cursor, limit));
+        return feed(shard, from, cursor, limit, false);
+    }
+
+    /** @param withActs whether to show the records of the administrative log too */
+    public CompletableFuture<Page<Recorded>> feed(int shard, @Nullable Long from, @Nullable String cursor, int limit,
+            boolean withActs) {
+        return Futures.attempt(() -> listings.feed(shard, from, cursor, limit, withActs));
     }
 
     public CompletableFuture<Page<Case.Listed>> cases(boolean open, @Nullable String cursor, int limit) {
@@ -378,7 +397,24 @@ public final class Gateway {
     }
 
     public CompletableFuture<Optional<Case.Listed>> closeCase(String id, String note) {
-        return listings.close(id, note);
+        return closeCase(id, note, null);
+    }
+
+    /** @param act is logged if the case was open */
+    public CompletableFuture<Optional<Case.Listed>> closeCase(String id, String note, @Nullable Act act) {
+        return listings.close(id, note, keepsActors() ? act : null);
+    }
+
+    /** Logs an act that no one command makes, before it is begun. */
+    public CompletableFuture<?> log(Act act) {
+        return keepsActors() ? calls.write(REGISTERS_SHARD, new Command.Log(act)) : completedFuture(true);
+    }
+
+    /** A shard's seal at a position, or its {@linkplain Query.SealAt#LATEST latest}. */
+    public CompletableFuture<Optional<ChainHead>> head(int shard, long position) {
+        return calls.read(shard, new Query.SealAt(position))
+                .thenApply(
+                        reply -> reply instanceof Reply.Sealed(ChainHead head) ? Optional.of(head) : Optional.empty());
     }
 
     public CompletableFuture<Register> register(String name) {
@@ -403,7 +439,16 @@ public final class Gateway {
 
     public CompletableFuture<Optional<Register>> compareAndSet(int shard, String name, long expectedVersion,
             byte[] value) {
-        return calls.write(shard, new Command.SetRegister(name, expectedVersion, value))
+        return compareAndSet(shard, name, expectedVersion, value, List.of());
+    }
+
+    /** @param acts are logged if this call changes the register */
+    public CompletableFuture<Optional<Register>> compareAndSet(int shard, String name, long expectedVersion,
+            byte[] value, List<Act> acts) {
+        return calls
+                .write(shard,
+                        new Command.SetRegister(name, expectedVersion, value,
+                                acts.isEmpty() || !keepsActors() ? null : acts))
                 .thenApply(reply -> reply instanceof Reply.Value(Register set) ? Optional.of(set) : Optional.empty());
     }
 

@@ -45,13 +45,17 @@ public final class Accounts {
         return account.startsWith(PROCESSOR);
     }
 
+    public static boolean isFunding(String account) {
+        return account.startsWith(FUNDING);
+    }
+
     public static boolean isFees(String account) {
         return account.startsWith(FEES);
     }
 
     /** Whether the account stands for money outside the ledger, so that any shard may debit it without rights. */
     public static boolean isSource(String account) {
-        return account.startsWith(FUNDING) || isProcessor(account);
+        return isFunding(account) || isProcessor(account);
     }
 
     public static boolean isOwed(String account) {

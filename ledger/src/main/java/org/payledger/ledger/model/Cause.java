@@ -22,6 +22,16 @@ public sealed interface Cause {
         return null;
     }
 
+    /** Whether it is what a caller asked for, and not something that the ledger did along with that. */
+    default boolean isAskedFor() {
+        return switch (this) {
+            case Payment _,Transfer _,Legs _,Refund _,Hold _,Reversal _,Creation _,Opening _,Update _,Administration _ ->
+                true;
+            case HoldEnd end -> !end.expired;
+            case Notification _,Reported _,Shortfall _,Repayment _,Seal _ -> false;
+        };
+    }
+
     /** Names an earlier transaction of the same shard, in few bytes. See {@link Recorded#resolve}. */
     record Earlier(long positions, long micros, @Added long keyPrefix) {}
 
@@ -140,4 +150,9 @@ public sealed interface Cause {
     @Since(6)
     record Update(String account, AccountKind kind, String currency, AccountStatus status,
             Metadata metadata) implements Cause {}
+
+    /** An {@link Act}. It has no entries. */
+    @Tag(60)
+    @Since(8)
+    record Administration(String action, String subject) implements Cause {}
 }

@@ -36,10 +36,11 @@ public final class RecordHead {
         isSeal = false;
         isShortSuccess = !isPayment && in.skipIf(ShortRecords.SUCCESS);
         if (isPayment || isShortSuccess) {
-            time = in.readFixed();
+            time = ShortRecords.readTime(in);
             keyPrefix = isPayment ? readShortPayment(in) : KeyHash.NO_PREFIX;
             return this;
         }
+        Transaction.readActor(in);
         long first = in.readLong();
         keyPrefix = in.readAdded(first);
         time = first < 0 ? ~first : first;

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Decoder;
+import org.payledger.codec.Encoder;
 import org.payledger.codec.MalformedException;
 import org.payledger.codec.ShortForm;
 
@@ -16,6 +17,8 @@ import org.payledger.codec.ShortForm;
  *                          key's prefix (8 bytes), and each of the three entries' links
  * its plain success:       1, time (8 bytes), how many positions earlier the payment is
  * </pre>
+ *
+ * <p>If a payment has an {@link Actor}, its time is complemented, and the actor's 8 bytes follow that.
  */
 public final class ShortRecords implements ShortForm.Reader {
     public static final int PAYMENT = 0;
@@ -25,7 +28,8 @@ public final class ShortRecords implements ShortForm.Reader {
     public @Nullable Transaction read(Decoder in) {
         if (in.skipIf(SUCCESS)) throw new MalformedException("a success can be read only with its payment");
         if (!in.skipIf(PAYMENT)) return null;
-        long time = in.readFixed();
+        long first = in.readFixed();
+        Actor actor = Actor.of(in.readAdded(first));
         String currency = in.readString();
         Cause cause = new Cause.Payment(Metadata.CODEC.read(in), null);
         String customer = in.readString();
@@ -33,9 +37,27 @@ public final class ShortRecords implements ShortForm.Reader {
         long amount = in.readLong();
         long fee = in.readLong();
         long prefix = in.readFixed();
-        return new Transaction(time, cause, List.of(new Entry(customer, currency, -amount, in.readLong()),
+        return new Transaction(timeIn(first), cause, List.of(new Entry(customer, currency, -amount, in.readLong()),
                 new Entry(merchant, currency, amount - fee, in.readLong()),
-                new Entry(Accounts.fees(currency), currency, fee, in.readLong())), prefix);
+                new Entry(Accounts.fees(currency), currency, fee, in.readLong())), prefix, actor);
+    }
+
+    /** Writes a short form's first byte, its time and its actor. */
+    public static void writeHead(Encoder out, int form, long time, long actor) {
+        out.writeByte(form);
+        out.writeFixed(actor == Actor.NONE ? time : ~time);
+        if (actor != Actor.NONE) out.writeFixed(actor);
+    }
+
+    /** Reads the time that follows a short form's first byte, and passes over any actor. */
+    public static long readTime(Decoder in) {
+        long first = in.readFixed();
+        in.readAdded(first);
+        return timeIn(first);
+    }
+
+    private static long timeIn(long first) {
+        return first < 0 ? ~first : first;
     }
 
     /** The position of the payment that a record at a position must be read with, or 0 if it needs none. */

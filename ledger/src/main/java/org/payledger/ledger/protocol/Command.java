@@ -7,6 +7,8 @@ import org.payledger.codec.Since;
 import org.payledger.codec.Tag;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.Act;
+import org.payledger.ledger.model.Actor;
 import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.Fact;
@@ -21,15 +23,29 @@ import org.payledger.ledger.model.Turnover;
 public sealed interface Command {
     /** Step 1, on the key's shard. With an order, it also tries step 2 if the claim names this shard. */
     @Tag(1)
-    record ClaimKey(KeyHash key, Digest fingerprint, int shard, @Nullable Order order) implements Command {}
+    record ClaimKey(KeyHash key, Digest fingerprint, int shard, @Nullable Order order,
+            @Since(Actor.SINCE) @Nullable Actor actor) implements Command {
+        public ClaimKey(KeyHash key, Digest fingerprint, int shard, @Nullable Order order) {
+            this(key, fingerprint, shard, order, null);
+        }
+    }
 
     /** Step 2, on the shard that the claim names. Only old logs have {@code early} facts, once parked under the key. */
     @Tag(2)
     record Execute(KeyHash key, long claimTime, Order order, List<Fact> early,
-            List<Evidence> evidence) implements Command {}
+            List<Evidence> evidence, @Since(Actor.SINCE) @Nullable Actor actor) implements Command {
+        public Execute(KeyHash key, long claimTime, Order order, List<Fact> early, List<Evidence> evidence) {
+            this(key, claimTime, order, early, evidence, null);
+        }
+    }
 
     @Tag(3)
-    record Create(AccountDefinition definition, List<Evidence> evidence) implements Command {}
+    record Create(AccountDefinition definition, List<Evidence> evidence,
+            @Since(Actor.SINCE) @Nullable Actor actor) implements Command {
+        public Create(AccountDefinition definition, List<Evidence> evidence) {
+            this(definition, evidence, null);
+        }
+    }
 
     /** In old logs only: see {@link Deliver}. */
     @Tag(4)
@@ -173,8 +189,24 @@ public sealed interface Command {
     @Tag(17)
     record CloseCase(Digest digest, String note) implements Command {}
 
+    /** Closes a case, and logs that if the case was open. */
+    @Tag(60)
+    @Since(8)
+    record CloseAndLog(Act act, CloseCase close) implements Command {}
+
+    /** To shard 0: logs an act that no one command makes. Unlike the others, it is logged again each time it comes. */
+    @Tag(61)
+    @Since(8)
+    record Log(Act act) implements Command {}
+
+    /** @param acts what the administrative log is to say, if this command changes the register */
     @Tag(18)
-    record SetRegister(String name, long expectedVersion, byte[] value) implements Command {}
+    record SetRegister(String name, long expectedVersion, byte[] value,
+            @Since(8) @Nullable List<Act> acts) implements Command {
+        public SetRegister(String name, long expectedVersion, byte[] value) {
+            this(name, expectedVersion, value, null);
+        }
+    }
 
     /** To a source: starts a move, unless one is under way. */
     @Tag(19)

@@ -11,6 +11,8 @@ public final class CommandWriter {
     static final int CLAIM_KEY = Codec.tagOf(Command.ClaimKey.class);
     static final int EXECUTE = Codec.tagOf(Command.Execute.class);
     static final int PAYMENT = Codec.tagOf(Order.Payment.class);
+    /** Both keyed commands start with a record of their own, which is their key. */
+    static final int KEYED_LEVEL = 1;
     static final Codec<Evidence> EVIDENCE = Codec.of(Evidence.class);
 
     private CommandWriter() {}
@@ -29,8 +31,8 @@ public final class CommandWriter {
 
     /** Writes a {@link Command.ClaimKey}, with an order that is already encoded, or with none if its length is 0. */
     public static void claim(Encoder out, int slot, long keyHigh, long keyLow, long fingerprintHigh,
-            long fingerprintLow, int shard, byte[] order, int from, int length) {
-        start(out, CLAIM_KEY, slot, keyHigh, keyLow);
+            long fingerprintLow, int shard, byte[] order, int from, int length, long actor) {
+        start(out, CLAIM_KEY, actor, slot, keyHigh, keyLow);
         out.writeFixed(fingerprintHigh);
         out.writeFixed(fingerprintLow);
         out.writeInt(shard);
@@ -40,8 +42,8 @@ public final class CommandWriter {
 
     /** Writes a {@link Command.Execute}, with an order that is already encoded. */
     public static void execute(Encoder out, int slot, long keyHigh, long keyLow, long claimTime, byte[] order, int from,
-            int length, List<Evidence> evidence) {
-        start(out, EXECUTE, slot, keyHigh, keyLow);
+            int length, List<Evidence> evidence, long actor) {
+        start(out, EXECUTE, actor, slot, keyHigh, keyLow);
         out.writeLong(claimTime);
         out.writeRaw(order, from, length);
         out.writeInt(0);
@@ -51,8 +53,9 @@ public final class CommandWriter {
         }
     }
 
-    private static void start(Encoder out, int tag, int slot, long keyHigh, long keyLow) {
+    private static void start(Encoder out, int tag, long actor, int slot, long keyHigh, long keyLow) {
         out.writeByte(tag);
+        out.writeFixedAddition(KEYED_LEVEL, actor);
         out.writeInt(slot);
         out.writeFixed(keyHigh);
         out.writeFixed(keyLow);

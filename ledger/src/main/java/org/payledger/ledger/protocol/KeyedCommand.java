@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Codec;
 import org.payledger.codec.Decoder;
+import org.payledger.ledger.model.Actor;
 import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.KeyHash;
@@ -18,6 +19,8 @@ public final class KeyedCommand {
 
     /** Whether it is step 1. */
     public boolean claims;
+    /** The number of its {@link Actor}. */
+    public long actor;
     public int slot;
     public long keyHigh;
     public long keyLow;
@@ -47,6 +50,7 @@ public final class KeyedCommand {
     public boolean read(Decoder in) {
         claims = in.skipIf(CommandWriter.CLAIM_KEY);
         if (!claims && !in.skipIf(CommandWriter.EXECUTE)) return false;
+        actor = in.readFixedAddition(CommandWriter.KEYED_LEVEL, Actor.SINCE);
         slot = in.readInt();
         keyHigh = in.readFixed();
         keyLow = in.readFixed();

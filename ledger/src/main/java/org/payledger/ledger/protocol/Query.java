@@ -44,6 +44,13 @@ public sealed interface Query {
         }
     }
 
+    /** The seal at a position of the journal. */
+    @Tag(62)
+    @Since(8)
+    record SealAt(long position) implements Query {
+        public static final long LATEST = 0;
+    }
+
     @Tag(2)
     record PartOf(String account) implements Query {}
 
@@ -96,9 +103,18 @@ public sealed interface Query {
     record EarlierEntries(String account, long after, long beforeTime, long beforePosition, long asOf, int limit,
             Entries.Share share) implements Query {}
 
-    /** The transactions that follow the one with this position and time, or with position 0 the time alone. */
+    /**
+     * The transactions that follow the one with this position and time, or with position 0 the time alone.
+     *
+     * @param withActs true or null, which leaves out the records of the administrative log that are no transactions
+     */
     @Tag(6)
-    record Records(long afterPosition, long afterTime, int limit) implements Query {}
+    record Records(long afterPosition, long afterTime, int limit,
+            @Since(8) @Nullable Boolean withActs) implements Query {
+        public Records(long afterPosition, long afterTime, int limit) {
+            this(afterPosition, afterTime, limit, null);
+        }
+    }
 
     @Tag(7)
     record Find(TransactionId id) implements Query {}

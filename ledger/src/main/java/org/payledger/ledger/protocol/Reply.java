@@ -8,6 +8,7 @@ import org.payledger.codec.Tag;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.ChainHead;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Entry;
 import org.payledger.ledger.model.KeyHash;
@@ -82,6 +83,10 @@ public sealed interface Reply {
                     new Transaction(time, new Cause.Payment(order.metadata(), null), entries, keyPrefix));
         }
     }
+
+    @Tag(162)
+    @Since(8)
+    record Sealed(ChainHead head) implements Reply {}
 
     @Tag(8)
     record Posted(Recorded recorded, boolean replayed) implements Reply {}

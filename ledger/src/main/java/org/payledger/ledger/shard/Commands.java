@@ -3,13 +3,15 @@ package org.payledger.ledger.shard;
 import java.util.List;
 import java.util.function.Supplier;
 import org.payledger.codec.Decoder;
-import org.payledger.ledger.model.AccountDefinition;
+import org.payledger.ledger.model.Act;
+import org.payledger.ledger.model.Actor;
 import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Checks;
 import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Notice;
+import org.payledger.ledger.model.Register;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Doubt;
@@ -50,7 +52,7 @@ final class Commands {
             return reply;
         } catch (Evicted evicted) {
             Checks.invariant(state.journal.lastPosition() == before, "no command is left half done", evicted);
-            state.journal.executing(KeyHash.NO_PREFIX);
+            state.journal.executed();
             return state.catalogue.replyTo(evicted);
         }
     }
@@ -91,6 +93,23 @@ final class Commands {
         return waits ? state.lost.doubts() : state.mending.asHome(account, command);
     }
 
+    private Reply create(Command.Create command) {
+        state.journal.executing(KeyHash.NO_PREFIX, Actor.numberOf(command.actor()));
+        Reply reply = state.orders.create(command.definition(), command.evidence());
+        state.journal.executed();
+        return reply;
+    }
+
+    /** A command that comes again gets the same reply, and must not log its acts again. */
+    private Reply setRegister(Command.SetRegister command) {
+        List<Act> acts = command.acts();
+        boolean logs = acts != null && state.lost.getRegister(command.name()) instanceof Reply.Value(Register before)
+                && before.version() == command.expectedVersion();
+        Reply reply = state.lost.setRegister(command);
+        if (acts != null && logs && reply instanceof Reply.Value) acts.forEach(state.journal::log);
+        return reply;
+    }
+
     private Reply apply(Command command) {
         if (state.backfillWait.holdsBack(command)) return state.backfillWait.refusal();
         if (awaitsDate() && isDated(command)) return DATE_UNCONFIRMED;
@@ -113,9 +132,9 @@ final class Commands {
                 apply(new Command.Deliver(payment, Notice.of(fact), evidence));
             case Command.NotifyKey(String key, long claimTime, Fact fact, List<Evidence> evidence) ->
                 apply(new Command.DeliverByKey(key, claimTime, Notice.of(fact), 0, evidence));
-            case Command.Create(AccountDefinition definition, List<Evidence> evidence) ->
-                admit(evidence)
-                        ? asUndoubtedHome(definition.id(), () -> state.orders.create(definition, evidence))
+            case Command.Create create ->
+                admit(create.evidence())
+                        ? asUndoubtedHome(create.definition().id(), () -> create(create))
                         : state.fences.refusal();
             case Command.NotifyUnknown(String id, Fact fact) ->
                 state.cases.flag(new Command.Flag(Case.Kind.UNKNOWN_PAYMENT, id, Notice.of(fact).describe()));
@@ -177,9 +196,17 @@ final class Commands {
             case Command.StepBackfill step -> state.backfill.step(step);
             case Command.EndBackfill end -> state.backfillWait.end(end);
             case Command.CloseCase(Digest digest, String note) -> state.cases.close(digest, note);
+            case Command.CloseAndLog(Act act, Command.CloseCase close) -> {
+                if (state.cases.isOpen(close.digest())) state.journal.log(act);
+                yield apply(close);
+            }
+            case Command.Log(Act act) -> {
+                state.journal.log(act);
+                yield Reply.OK;
+            }
             case Command.SetRegister set when set.name().equals(UncheckedStop.REGISTER) -> state.holds.stops.set(set);
             case Command.SetRegister set ->
-                state.charges.isInIndex(set.name()) ? state.charges.setIndexRow(set) : state.lost.setRegister(set);
+                state.charges.isInIndex(set.name()) ? state.charges.setIndexRow(set) : setRegister(set);
             case Command.FileCharge file -> state.charges.file(file);
             case Command.Reclaim reclaim -> state.lost.reclaim(reclaim,
                     (key, claim) -> state.moves.reclaim(reclaim.doubt(), key, claim));

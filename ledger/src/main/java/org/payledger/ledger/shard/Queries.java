@@ -103,7 +103,7 @@ final class Queries {
             case Query.Homes homes -> state.lost.asSoundHome(homes.slot(), () -> state.accounts.homes(homes));
             case Query.Entries entries -> state.accounts.entries(entries);
             case Query.EarlierEntries entries -> state.accounts.earlierEntries(entries);
-            case Query.Records(long position, long time, int limit) -> state.journal.after(position, time, limit);
+            case Query.Records records -> state.journal.after(records);
             case Query.Indexed indexed -> (indexed.by() == SearchBy.CHARGE && !state.turnovers.hasIndexedOldCharges())
                     || (indexed.by() == SearchBy.REFUND && !state.header.follows(RuleVersion.V0_7))
                             ? Reply.LATER
@@ -114,6 +114,7 @@ final class Queries {
             case Query.ListedUse use -> state.uses.packed.find(use);
             case Query.Aided _ -> throw new IllegalStateException("only its inner query is answered");
             case Query.Timeline timeline -> state.journal.timeline(timeline);
+            case Query.SealAt seal -> state.journal.seal(seal);
             case Query.Recount asked -> state.recount.answer(asked);
             case Query.Status _ -> new Reply.Status(state.status());
             case Query.Cases list -> state.cases.list(list);

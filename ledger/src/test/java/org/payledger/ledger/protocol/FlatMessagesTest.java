@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.payledger.codec.Encoder;
+import org.payledger.ledger.model.Actor;
 import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Metadata;
@@ -26,13 +27,17 @@ final class FlatMessagesTest {
         CommandWriter.payment(out, "-annshop".getBytes(UTF_8), 1, 3, 4, 4, 1 << 20, 300, "USD", PAYMENT.metadata());
         byte[] order = out.take();
         assertThat(order).isEqualTo(Frames.ORDERS.encode(PAYMENT));
-        CommandWriter.claim(out, 9000, -1, 2, 3, -4, 70, order, 0, order.length);
+        CommandWriter.claim(out, 9000, -1, 2, 3, -4, 70, order, 0, order.length, Actor.NONE);
         assertWrote(new Command.ClaimKey(KEY, new Digest(3, -4), 70, PAYMENT));
-        CommandWriter.claim(out, 9000, -1, 2, 3, -4, 70, order, 0, 0);
+        CommandWriter.claim(out, 9000, -1, 2, 3, -4, 70, order, 0, 0, Actor.NONE);
         assertWrote(new Command.ClaimKey(KEY, new Digest(3, -4), 70, null));
         List<Evidence> evidence = List.of(new Evidence.Unknown("ann"));
-        CommandWriter.execute(out, 9000, -1, 2, 1L << 50, order, 0, order.length, evidence);
+        CommandWriter.execute(out, 9000, -1, 2, 1L << 50, order, 0, order.length, evidence, Actor.NONE);
         assertWrote(new Command.Execute(KEY, 1L << 50, PAYMENT, List.of(), evidence));
+        CommandWriter.claim(out, 9000, -1, 2, 3, -4, 70, order, 0, order.length, -5);
+        assertWrote(new Command.ClaimKey(KEY, new Digest(3, -4), 70, PAYMENT, new Actor(-5)));
+        CommandWriter.execute(out, 9000, -1, 2, 1L << 50, order, 0, order.length, evidence, 6);
+        assertWrote(new Command.Execute(KEY, 1L << 50, PAYMENT, List.of(), evidence, new Actor(6)));
     }
 
     @Test

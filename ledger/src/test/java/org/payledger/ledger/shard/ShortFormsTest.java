@@ -13,6 +13,8 @@ import org.payledger.codec.Exact;
 import org.payledger.codec.MalformedException;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.Act;
+import org.payledger.ledger.model.Actor;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.Entry;
@@ -24,7 +26,9 @@ import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.ShortRecords;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.model.Transaction;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.FrameCheck;
@@ -89,6 +93,36 @@ final class ShortFormsTest {
             if (i % 4 == 0) apply(success(ids.getLast()));
         }
         assertThat(warm.digest()).isEqualTo(open(restarted).digest());
+    }
+
+    @Test
+    void aPaymentWithAnActorKeepsItsShortFormAndSoDoesItsSuccess() {
+        var claim = (Command.ClaimKey) claim(1, 3);
+        var actor = new Actor(-7);
+        var named = new Command.ClaimKey(claim.key(), claim.fingerprint(), 0, claim.order(), actor);
+        assertThat(FrameCheck.commands(frame(Frames.COMMANDS, named))).isEqualTo(8);
+        Reply.Paid paid = (Reply.Paid) apply(named);
+        TransactionId id = TransactionId.of(0, paid.position(), paid.time(), key(1).prefix());
+        TransactionId plain = pay(2, 3);
+        apply(success(id));
+
+        assertThat(restarted.read(id.position())).hasSize(restarted.read(plain.position()).length + Long.BYTES);
+        assertThat(restarted.read(restarted.lastPosition())).startsWith((byte) ShortRecords.SUCCESS);
+        Recorded found = ((Reply.Found) read(new Query.Find(id))).tracked().recorded();
+        assertThat(found.time()).isEqualTo(paid.time());
+        assertThat(found.transaction().actor()).isEqualTo(actor);
+        assertThat(Transaction.CODEC.decode(Transaction.CODEC.encode(found.transaction())))
+                .isEqualTo(found.transaction());
+        assertThat(apply(claim)).isEqualTo(new Reply.Posted(found, true));
+    }
+
+    @Test
+    void aChangeOfARegisterThatIsDeliveredAgainOrLosesItsRaceLogsNothing() {
+        List<Act> acts = List.of(new Act(new Actor(1), "api_key.create", "key_1"));
+        long before = restarted.lastPosition();
+        assertThat(List.of(1, 1, 2)).map(value -> apply(new Command.SetRegister("r", 0, new byte[value], acts)))
+                .hasExactlyElementsOfTypes(Reply.Value.class, Reply.Value.class, Reply.Absent.class);
+        assertThat(restarted.lastPosition()).isEqualTo(before + 1);
     }
 
     @Test

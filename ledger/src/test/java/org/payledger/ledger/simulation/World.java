@@ -256,7 +256,7 @@ public final class World {
         Frames.start(out);
         while (in.hasMore()) {
             Command command = Frames.COMMANDS.read(in);
-            Frames.COMMANDS.write(out, command instanceof Command.ClaimKey(var key, var fingerprint, int executor, _)
+            Frames.COMMANDS.write(out, command instanceof Command.ClaimKey(var key, var fingerprint, int executor, _, _)
                     ? new Command.ClaimKey(key, fingerprint, executor, null)
                     : command);
         }

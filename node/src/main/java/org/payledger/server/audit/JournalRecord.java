@@ -52,10 +52,11 @@ final class JournalRecord {
                 ? ShortRecords.PAYMENT
                 : in.skipIf(ShortRecords.SUCCESS) ? ShortRecords.SUCCESS : FULL;
         if (form != FULL) {
-            time = in.readFixed();
+            time = ShortRecords.readTime(in);
             cause = PAYMENT_WITHOUT_HOLD;
             return;
         }
+        Transaction.readActor(in);
         long first = in.readLong();
         in.readAdded(first);
         time = first < 0 ? ~first : first;

@@ -97,7 +97,7 @@ final class KeyCheck implements AutoCloseable {
             case Cause.Payment _,Cause.Transfer _,Cause.Legs _,Cause.Refund _,Cause.Hold _,Cause.Reversal _,Cause.Update _ ->
                 true;
             case Cause.HoldEnd end -> !end.expired();
-            case Cause.Creation _,Cause.Opening _,Cause.Notification _,Cause.Reported _,Cause.Shortfall _,Cause.Repayment _,Cause.Seal _ ->
+            case Cause.Administration _,Cause.Creation _,Cause.Opening _,Cause.Notification _,Cause.Reported _,Cause.Shortfall _,Cause.Repayment _,Cause.Seal _ ->
                 false;
         };
     }

@@ -1,10 +1,14 @@
 package org.payledger.server.backup;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -13,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.model.Act;
 import org.payledger.ledger.protocol.Volume;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.host.ShardHost;
@@ -74,11 +79,14 @@ public final class CutRoutes {
         ShardHost host = hosts.apply(shard);
         if (host == null) throw new Problem(404, "not_found", "this node has no replica of shard " + shard);
         String id = Cuts.idOf(shard, timeMicros);
-        return cuts.request(host, timeMicros).thenCompose(ready -> {
+        Act act = Act.by(request.actor(), "backup.take", Instant.EPOCH.plus(timeMicros, ChronoUnit.MICROS).toString());
+        return cuts.request(host, timeMicros).thenComposeAsync(ready -> {
             if (!ready) awaited.accept(shard);
-            return offLoop(() -> Response.of(200,
-                    new CutState(id, ready ? manifestOf(id) : null, ready ? cuts.volumesOf(id) : null)));
-        });
+            // Every backup has one cut of shard 0, and stops asking for it once it is ready.
+            CompletableFuture<?> logged = ready && shard == 0 ? request.gateway().log(act) : completedFuture(true);
+            return logged.thenCompose(_ -> offLoop(() -> Response.of(200,
+                    new CutState(id, ready ? manifestOf(id) : null, ready ? cuts.volumesOf(id) : null))));
+        }, request.eventLoop());
     }
 
     private String manifestOf(String id) throws IOException {

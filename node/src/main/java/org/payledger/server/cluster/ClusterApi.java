@@ -9,6 +9,7 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.model.Act;
 import org.payledger.ledger.model.ShardStatus;
 import org.payledger.net.Address;
 import org.payledger.runtime.Loop;
@@ -52,18 +53,20 @@ public final class ClusterApi {
         new StopRoutes(node, census, this::status).addTo(routes);
         routes.get("/v1/cluster", Permission.ADMIN, request -> {
             request.query();
-            return change(map -> map);
+            return node.register().latest().thenApply(ClusterApi::answer);
         });
         routes.post("/v1/cluster/nodes", Permission.ADMIN, this::add);
         routes.delete("/v1/cluster/nodes/{id}", Permission.ADMIN, this::drain);
         routes.post("/v1/cluster/shards", Permission.ADMIN, request -> {
             int count = (int) request.fields("count").integer("count", 1, ClusterMap.MAX_SHARDS);
-            return changeIfRoom(map -> map.withShards(count));
+            return changeIfRoom(Act.by(request.actor(), "cluster.set_shards", Integer.toString(count)),
+                    map -> map.withShards(count));
         });
         routes.post("/v1/cluster/finalize", Permission.ADMIN, request -> {
             int version = (int) request.fields("version").integer("version", 1, Integer.MAX_VALUE);
+            Act act = Act.by(request.actor(), "cluster.finalize", Integer.toString(version));
             return node.register().latest().thenCompose(this::reports)
-                    .thenCompose(reports -> change(map -> Finalization.to(version, map, reports)));
+                    .thenCompose(reports -> change(act, map -> Finalization.to(version, map, reports)));
         });
     }
 
@@ -109,8 +112,9 @@ public final class ClusterApi {
         Address peer = peerIn(body);
         String zone = zoneIn(body);
         Integer replaces = body.has("replaces") ? (int) body.integer("replaces", 0, Integer.MAX_VALUE) : null;
-        if (replaces == null) return change(map -> map.adding(url, peer, zone, null));
-        return reports(node.maps().current()).thenCompose(reports -> change(
+        Act act = Act.by(request.actor(), "node.add", replaces == null ? url : url + " in place of node " + replaces);
+        if (replaces == null) return change(act, map -> map.adding(url, peer, zone, null));
+        return reports(node.maps().current()).thenCompose(reports -> change(act,
                 map -> ZoneSpread.checked(map, map.adding(url, peer, zone, replaces), replaces, reports)));
     }
 
@@ -137,24 +141,29 @@ public final class ClusterApi {
     private CompletableFuture<Response> drain(Request request) {
         if (!request.parameter().matches("[0-9]{1,9}")) throw Problem.invalid("a node's id is a number");
         int id = Integer.parseInt(request.parameter());
-        return reports(node.maps().current()).thenCompose(reports -> change(
+        Act act = Act.by(request.actor(), "node.drain", Integer.toString(id));
+        return reports(node.maps().current()).thenCompose(reports -> change(act,
                 map -> HeapRoom.checked(map, ZoneSpread.checked(map, map.draining(id), id, reports), reports)));
     }
 
-    private CompletableFuture<Response> changeIfRoom(UnaryOperator<ClusterMap> change) {
+    private CompletableFuture<Response> changeIfRoom(Act act, UnaryOperator<ClusterMap> change) {
         return reports(node.maps().current())
-                .thenCompose(reports -> change(map -> HeapRoom.checked(map, change.apply(map), reports)));
+                .thenCompose(reports -> change(act, map -> HeapRoom.checked(map, change.apply(map), reports)));
     }
 
     /** Makes a change, and answers with the new map or with why the change makes no sense. */
-    public CompletableFuture<Response> change(UnaryOperator<ClusterMap> change) {
-        return node.register().change(map -> {
+    public CompletableFuture<Response> change(Act act, UnaryOperator<ClusterMap> change) {
+        return node.register().change(act, map -> {
             try {
                 return change.apply(map);
             } catch (IllegalArgumentException e) {
                 throw refusal(String.valueOf(e.getMessage()));
             }
-        }).thenApply(map -> new Response(200, Response.JSON, ConfigFiles.MAPPER.writeValueAsBytes(map)));
+        }).thenApply(ClusterApi::answer);
+    }
+
+    private static Response answer(ClusterMap map) {
+        return new Response(200, Response.JSON, ConfigFiles.MAPPER.writeValueAsBytes(map));
     }
 
     static Problem refusal(String reason) {

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.model.Actor;
 import org.payledger.server.auth.Secrets;
 import org.payledger.server.cluster.JoinTokens.Applicant;
 import org.payledger.server.config.ConfigFiles;
@@ -59,7 +60,7 @@ public final class JoinRoutes {
         routes.delete("/v1/cluster/tokens/{id}", Permission.ADMIN, request -> {
             String id = request.parameter();
             if (!id.matches("[0-9a-f]{16}")) throw Problem.invalid("a token's id is 16 hexadecimal digits");
-            return answer(tokens.revoke(id).thenApply(_ -> Map.of("id", id)));
+            return answer(tokens.revoke(id, Actor.of(request.actor())).thenApply(_ -> Map.of("id", id)));
         });
         routes.post("/v1/cluster/join", Permission.PUBLIC, this::join);
     }
@@ -69,7 +70,7 @@ public final class JoinRoutes {
                 DEFAULT_LIFE_SECONDS);
         String token = Secrets.newJoinToken(config.peerSecret());
         String seal = Secrets.sealOf(config.peerSecret(), token);
-        return answer(tokens.issue(token, SECONDS.toMicros(life))
+        return answer(tokens.issue(token, SECONDS.toMicros(life), Actor.of(request.actor()))
                 .thenApply(expires -> Map.of("id", JoinTokens.idOf(token), "token", token, "seal", seal, "expires_at",
                         Instant.EPOCH.plus(expires, ChronoUnit.MICROS).truncatedTo(ChronoUnit.SECONDS).toString())));
     }

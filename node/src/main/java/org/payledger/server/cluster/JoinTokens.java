@@ -6,7 +6,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Codec;
+import org.payledger.ledger.model.Act;
+import org.payledger.ledger.model.Actor;
 import org.payledger.net.Address;
 import org.payledger.server.auth.Secrets;
 import org.payledger.server.cluster.Member.Admission;
@@ -51,35 +54,40 @@ public record JoinTokens(ClusterContext node) {
     }
 
     /** Records a new token, and completes with when it expires. */
-    public CompletableFuture<Long> issue(String token, long lifeMicros) {
+    public CompletableFuture<Long> issue(String token, long lifeMicros, @Nullable Actor actor) {
+        List<Act> acts = List.of(new Act(actor, "join_token.create", idOf(token)));
         return node.register().latest().thenCompose(map -> {
             var terms = new Terms(Secrets.hash(token), node.gossip().requireMicros() + lifeMicros, map.era(), "",
                     false);
             return node.register().gateway
-                    .call(ledger -> ledger.compareAndSet(registerOf(idOf(token)), 0, CODEC.encode(terms)))
+                    .call(ledger -> ledger.compareAndSet(0, registerOf(idOf(token)), 0, CODEC.encode(terms), acts))
                     .thenApply(_ -> terms.expiresMicros);
         });
     }
 
     /** Keeps a token from being used from now on. A node that has joined with it stays. */
-    public CompletableFuture<Void> revoke(String id) {
+    public CompletableFuture<Void> revoke(String id, @Nullable Actor actor) {
+        List<Act> acts = List.of(new Act(actor, "join_token.revoke", id));
         return node.register().gateway.call(ledger -> ledger.register(registerOf(id))).thenCompose(read -> {
             if (read.version() == 0) throw new Refused("this cluster has made no token with that id");
             Terms old = CODEC.decode(read.value());
             if (old.revoked) return Chore.DONE;
             byte[] revoked = CODEC.encode(new Terms(old.hash, old.expiresMicros, old.era, "", true));
-            return node.register().gateway.call(ledger -> ledger.compareAndSet(registerOf(id), read.version(), revoked))
-                    .thenCompose(_ -> revoke(id));
+            return node.register().gateway
+                    .call(ledger -> ledger.compareAndSet(0, registerOf(id), read.version(), revoked, acts))
+                    .thenCompose(_ -> revoke(id, actor));
         });
     }
 
     /** Adds a node under the next number. Until that node has started, a repeat of its attempt gets the same number. */
     public CompletableFuture<Admitted> admit(String token, Applicant applicant) {
         var admission = new Admission(idOf(token), idOf(applicant.attempt), applicant.takesReplicas);
+        var act = new Act(null, "node.join", applicant.url + " with the token " + idOf(token));
         // The token may be revoked while any step waits, so it is read again after each, and last before any secret is given.
         return termsOf(token).thenCompose(_ -> silentAt(applicant))
                 .thenCompose(silent -> termsOf(token).thenCompose(
-                        terms -> node.register().change(map -> admitting(map, terms, applicant, admission, silent))))
+                        terms -> node.register().change(act,
+                                map -> admitting(map, terms, applicant, admission, silent))))
                 .thenCompose(map -> termsOf(token).thenApply(
                         _ -> new Admitted(admittedBy(map, admission.token()).orElseThrow().id(), map)));
     }

@@ -3,10 +3,12 @@ package org.payledger.server.cluster;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.calls.Unavailable;
+import org.payledger.ledger.model.Act;
 import org.payledger.ledger.model.Register;
 import org.payledger.runtime.Loop;
 import org.payledger.runtime.Loop.Workers;
@@ -21,7 +23,7 @@ public final class MapRegister {
     private static final long MAX_BACK_OFF_MILLIS = 10_000;
 
     /** @param next the changed map, encoded; null if the change made no difference */
-    private record Proposal(ClusterMap old, byte @Nullable [] next) {}
+    private record Proposal(ClusterMap old, byte @Nullable [] next, boolean differs) {}
 
     final BackgroundGateway gateway;
     private final Loop loop;
@@ -52,25 +54,32 @@ public final class MapRegister {
      * on a worker, since planning a large cluster takes too long for a loop.
      */
     public CompletableFuture<ClusterMap> change(UnaryOperator<ClusterMap> change) {
-        return change(change, FIRST_BACK_OFF_MILLIS);
+        return change(List.of(), change, FIRST_BACK_OFF_MILLIS);
+    }
+
+    /** The same for a change that somebody has asked for, which is logged if it makes a difference. */
+    public CompletableFuture<ClusterMap> change(Act act, UnaryOperator<ClusterMap> change) {
+        return change(List.of(act), change, FIRST_BACK_OFF_MILLIS);
     }
 
     /** Without the pauses, n nodes that start together would each read and write the whole map up to n times. */
-    private CompletableFuture<ClusterMap> change(UnaryOperator<ClusterMap> change, long backOffMillis) {
+    private CompletableFuture<ClusterMap> change(List<Act> acts, UnaryOperator<ClusterMap> change, long backOffMillis) {
         return gateway.call(ledger -> ledger.register(name)).thenCompose(register -> loop
                 .offload(Workers.BACKGROUND, () -> propose(register, change)).thenCompose(proposal -> {
                     byte[] next = proposal.next();
                     if (next == null) return completedFuture(proposal.old());
-                    return gateway.gateway().compareAndSet(name, register.version(), next)
+                    return gateway.gateway()
+                            .compareAndSet(0, name, register.version(), next, proposal.differs() ? acts : List.of())
                             .thenCompose(set -> set.isPresent()
                                     ? loop.offload(Workers.BACKGROUND, () -> adopt(set.get()))
-                                    : changeLater(change, backOffMillis));
+                                    : changeLater(acts, change, backOffMillis));
                 }));
     }
 
-    private CompletableFuture<ClusterMap> changeLater(UnaryOperator<ClusterMap> change, long backOffMillis) {
+    private CompletableFuture<ClusterMap> changeLater(List<Act> acts, UnaryOperator<ClusterMap> change,
+            long backOffMillis) {
         return loop.after(MILLISECONDS.toNanos(loop.random().nextLong(backOffMillis)))
-                .thenCompose(_ -> change(change, Math.min(2 * backOffMillis, MAX_BACK_OFF_MILLIS)));
+                .thenCompose(_ -> change(acts, change, Math.min(2 * backOffMillis, MAX_BACK_OFF_MILLIS)));
     }
 
     private Proposal propose(Register register, UnaryOperator<ClusterMap> change) {
@@ -80,10 +89,9 @@ public final class MapRegister {
         }
         ClusterMap old = maps.current();
         ClusterMap changed = change.apply(old);
+        boolean differs = !changed.equals(old);
         return new Proposal(old,
-                changed.equals(old) && !maps.isRegisterOverruled()
-                        ? null
-                        : ClusterMap.CODEC.encode(changed.published()));
+                differs || maps.isRegisterOverruled() ? ClusterMap.CODEC.encode(changed.published()) : null, differs);
     }
 
     /** The register is unset until the first change, and may be behind after an operator has forced a quorum. */

@@ -2,7 +2,9 @@ package org.payledger.server.shipping;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.StringJoiner;
 import org.payledger.ledger.gateway.janitor.Evictor;
+import org.payledger.ledger.model.Act;
 import org.payledger.server.archive.ArchiveSettings;
 import org.payledger.server.cluster.ClusterApi;
 import org.payledger.server.cluster.ClusterMap;
@@ -26,17 +28,27 @@ public final class ArchiveRoutes {
             ClusterMap known = maps.current();
             ArchiveChanges asked = changesIn(request.fields("location", "restore_days", "hot_days"),
                     known.archive() == null);
-            return asked.prepare(archiver, known, background).thenCompose(cluster::change);
+            Act act = Act.by(request.actor(), "archive.set", describe(asked));
+            return asked.prepare(archiver, known, background).thenCompose(change -> cluster.change(act, change));
         });
         routes.delete(PATH, Permission.ADMIN, request -> {
             request.query();
+            Act act = Act.by(request.actor(), "archive.turn_off", "cluster");
             return background.call(gateway -> maps.current().archive() == null
                     ? completedFuture(false)
                     : Evictor.hasEvicted(gateway.calls)).thenCompose(evicted -> {
                         if (evicted) throw new Problem(422, "cluster_change_refused", ArchiveChanges.HAS_HISTORY);
-                        return cluster.change(ArchiveChanges::turnOff);
+                        return cluster.change(act, ArchiveChanges::turnOff);
                     });
         });
+    }
+
+    private static String describe(ArchiveChanges asked) {
+        StringJoiner words = new StringJoiner(", ");
+        if (asked.location() != null) words.add(asked.location());
+        if (asked.restoreDays() != null) words.add("restore_days " + asked.restoreDays());
+        if (asked.hotDays() != null) words.add("hot_days " + asked.hotDays());
+        return words.toString();
     }
 
     private static ArchiveChanges changesIn(Fields body, boolean needsLocation) {

@@ -64,6 +64,7 @@ public final class ApiServer implements AutoCloseable {
         AccountRoutes.addTo(routes);
         TransactionRoutes.addTo(routes);
         LedgerRoutes.addTo(routes);
+        AuditorRoutes.addTo(routes);
         NotificationRoutes.addTo(routes, new WebhookVerifier(options.webhookSecrets(), options.clock()));
         ExceptionRoutes.addTo(routes);
         new KeyRoutes(keys, options.clock()).addTo(routes);

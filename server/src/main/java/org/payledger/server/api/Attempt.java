@@ -19,6 +19,11 @@ record Attempt(Answers answers, int item, @Nullable Traffic traffic) implements 
     }
 
     @Override
+    public long actor() {
+        return answers.request.actor();
+    }
+
+    @Override
     public void paid(Receipt receipt) {
         Ids ids = ids();
         answer(new Answer(201, false, answers.preference == Preference.MINIMAL

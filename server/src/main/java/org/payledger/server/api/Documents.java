@@ -5,6 +5,7 @@ import java.util.Locale;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.orders.Receipt;
+import org.payledger.ledger.model.Actor;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Entry;
 import org.payledger.ledger.model.Ids;
@@ -74,7 +75,7 @@ public final class Documents {
             case Cause.HoldEnd end -> hold(json, ids, recorded.resolve(end.hold()),
                     recorded.time() - end.hold().micros(), end.terms(), new Sequel.Released(end.expired()));
             case Cause.Update update -> AccountRoutes.writeUpdate(json, update);
-            default -> transaction(json, ids, recorded);
+            default -> startTransaction(json, ids, new Tracked(recorded, null)).endObject();
         }
     }
 
@@ -227,6 +228,16 @@ public final class Documents {
     }
 
     static void transaction(JsonWriter json, Ids ids, Tracked tracked) {
+        actor(startTransaction(json, ids, tracked), tracked.recorded()).endObject();
+    }
+
+    static JsonWriter actor(JsonWriter json, Recorded recorded) {
+        Actor actor = recorded.transaction().actor();
+        return actor == null ? json : json.field("actor", actor.id());
+    }
+
+    /** Leaves the object open. */
+    private static JsonWriter startTransaction(JsonWriter json, Ids ids, Tracked tracked) {
         Recorded recorded = tracked.recorded();
         json.startObject();
         json.name(ID).value(ids.format(recorded));
@@ -257,10 +268,11 @@ public final class Documents {
                 json.field("reverses",
                         ids.format(reversal.ofTransfer() ? Ids.TRANSFER : Ids.OTHER,
                                 recorded.resolve(reversal.reverses())));
+            case Cause.Administration act -> json.field("action", act.action()).field("subject", act.subject());
             default -> {
             }
         }
-        json.endObject();
+        return json;
     }
 
     private static void legs(JsonWriter json, List<Leg> legs) {
@@ -282,6 +294,7 @@ public final class Documents {
         json.field("type", switch (recorded.cause()) {
             case Cause.Creation _ -> "account";
             case Cause.Update _ -> "account_update";
+            case Cause.Administration _ -> "administration";
             case Cause.Opening _ -> "opening";
             case Cause.Payment _ -> "payment";
             case Cause.Transfer _ -> "transfer";

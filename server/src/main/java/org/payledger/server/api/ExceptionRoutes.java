@@ -4,14 +4,17 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import org.payledger.ledger.model.Act;
 import org.payledger.ledger.model.Case;
 import org.payledger.server.http.JsonWriter;
+import org.payledger.server.http.Limits;
 import org.payledger.server.http.Permission;
 import org.payledger.server.http.Problem;
 import org.payledger.server.http.Query;
 import org.payledger.server.http.Request;
 import org.payledger.server.http.Response;
 import org.payledger.server.http.Routes;
+import org.payledger.server.http.Scope;
 
 /** The matters that need an operator. The ledger's code calls them cases, as Java has taken the other word. */
 final class ExceptionRoutes {
@@ -21,7 +24,8 @@ final class ExceptionRoutes {
 
     static void addTo(Routes routes) {
         routes.list("/v1/exceptions", ExceptionRoutes::list);
-        routes.post("/v1/exceptions/{id}/close", Permission.WRITE, ExceptionRoutes::close);
+        routes.write("/v1/exceptions/{id}/close", Permission.WRITE, Set.of(Scope.EXCEPTIONS), Limits.BODY_BYTES,
+                ExceptionRoutes::close);
     }
 
     private static CompletableFuture<Response> list(Request request) {
@@ -58,7 +62,8 @@ final class ExceptionRoutes {
     private static CompletableFuture<Response> close(Request request) {
         String note = Syntax.text(request.fields("note"), "note", 1, NOTE_CHARACTERS);
         if (note.isBlank()) throw Problem.invalid("'note' must not be blank");
-        return request.gateway().closeCase(request.parameter(), note)
+        return request.gateway()
+                .closeCase(request.parameter(), note, Act.by(request.actor(), "exception.close", request.parameter()))
                 .thenApply(found -> found
                         .orElseThrow(() -> new Problem(404, "exception_not_found", "there is no such exception")))
                 .thenApply(closed -> Response.json(200, json -> {

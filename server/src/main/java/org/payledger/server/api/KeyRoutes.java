@@ -1,11 +1,14 @@
 package org.payledger.server.api;
 
 import java.time.InstantSource;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.gateway.Gateway;
 import org.payledger.server.auth.ApiKey;
 import org.payledger.server.auth.ApiKeys;
 import org.payledger.server.auth.Secrets;
@@ -17,6 +20,7 @@ import org.payledger.server.http.Permission;
 import org.payledger.server.http.Request;
 import org.payledger.server.http.Response;
 import org.payledger.server.http.Routes;
+import org.payledger.server.http.Scope;
 
 /** Creating, listing, turning on and revoking API keys. */
 final class KeyRoutes {
@@ -54,16 +58,29 @@ final class KeyRoutes {
     }
 
     private CompletableFuture<Response> create(Request request) {
-        Fields body = request.fields("name", "role", "secret");
+        Fields body = request.fields("name", "role", "scopes", "secret");
         String name = Syntax.text(body, "name", 1, NAME_CHARACTERS);
         String role = body.string("role");
         Permission permission = ROLES.entrySet().stream().filter(entry -> entry.getValue().equals(role)).findAny()
                 .orElseThrow(() -> body.invalid("role", "must be read-only, payments, read-write or admin")).getKey();
         String secret = body.has("secret") ? body.string("secret") : Secrets.newApiKey();
         if (!Secrets.looksLikeApiKey(secret)) throw body.invalid("secret", "must be plk_ and 48 random hex digits");
-        ApiKey key = new ApiKey(Secrets.hash(secret), name, permission, TimeUnit.MILLISECONDS.toMicros(clock.millis()));
+        ApiKey key = new ApiKey(Secrets.hash(secret), name, permission, TimeUnit.MILLISECONDS.toMicros(clock.millis()),
+                scopesIn(body, permission));
+        if (key.scopes() != null) request.gateway().requireVersion(Gateway.VERSION_8);
         return keys.add(actorOf(request), key).thenApply(
                 kept -> Response.json(201, json -> write(json, kept, secret)).withHeader("Cache-Control", "no-store"));
+    }
+
+    /** A generated client sends an empty list where its caller gave none. */
+    private static @Nullable List<Scope> scopesIn(Fields body, Permission role) {
+        List<String> words = body.has("scopes") ? body.strings("scopes") : List.of();
+        if (words.isEmpty()) return null;
+        if (role.includes(Permission.WRITE)) throw body.invalid("scopes", "are only for a read-only or payments role");
+        List<String> known = Stream.of(Scope.values()).map(Scope::word).toList();
+        if (!known.containsAll(words))
+            throw body.invalid("scopes", "may hold only " + String.join(", ", known));
+        return Stream.of(Scope.values()).filter(scope -> words.contains(scope.word())).toList();
     }
 
     private static void write(JsonWriter json, ApiKeys.Listed listed, @Nullable String secret) {
@@ -72,6 +89,12 @@ final class KeyRoutes {
         json.field("id", key.id());
         json.field("name", key.name());
         json.field("role", ROLES.get(key.permission()));
+        List<Scope> scopes = key.scopes();
+        if (scopes != null) {
+            json.name("scopes").startArray();
+            scopes.forEach(scope -> json.value(scope.word()));
+            json.endArray();
+        }
         json.field("enabled", listed.on());
         if (key.created() != 0) json.field("created", Times.format(key.created()));
         if (secret != null) json.field("secret", secret);

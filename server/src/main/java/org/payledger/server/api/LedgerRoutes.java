@@ -1,5 +1,6 @@
 package org.payledger.server.api;
 
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.Ids;
@@ -73,16 +74,27 @@ final class LedgerRoutes {
                 }));
     }
 
+    /** A reader that has not asked for them may not know their type. */
+    private static boolean showsActs(Request request, Query query) {
+        String asked = Objects.requireNonNullElse(query.get("administration"), "false");
+        if (asked.equals("false")) return false;
+        if (!asked.equals("true")) throw Problem.invalid("'administration' must be true or false");
+        request.require(Permission.ADMIN);
+        request.gateway().requireVersion(Gateway.VERSION_8);
+        return true;
+    }
+
     private static CompletableFuture<Response> feed(Request request) {
-        Query query = request.query("from", "cursor", "limit");
+        Query query = request.query("from", "administration", "cursor", "limit");
         Paging paging = Paging.of(query);
         Ids ids = request.gateway().ids();
         int partition = Query.integer("partition", request.parameter(), 0, Character.MAX_VALUE);
         Long from = Times.parse(query, "from");
         Gateway gateway = request.gateway();
+        boolean withActs = showsActs(request, query);
         return gateway.hasShard(partition).thenCompose(exists -> {
             if (!exists) throw Problem.invalid("'partition' must be an integer from 0 to " + (gateway.shards() - 1));
-            return gateway.feed(partition, from, paging.cursor(), paging.limit());
+            return gateway.feed(partition, from, paging.cursor(), paging.limit(), withActs);
         })
                 .thenApply(page -> Paging.response(page, (json, row) -> Documents.transaction(json, ids, row)));
     }

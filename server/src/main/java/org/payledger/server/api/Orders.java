@@ -65,7 +65,7 @@ enum Orders {
                 body.integer("credit_limit", 0, Checks.MAX_AMOUNT, 0));
     }
 
-    /** What a key needs at least. A refund that may owe needs more. */
+    /** The role that a key needs at least, unless it has a scope. See {@link WriteRights}. */
     Permission permission() {
         return switch (this) {
             case PAYMENT, REFUND, HOLD, CAPTURE, VOID -> Permission.PAYMENTS;

@@ -6,9 +6,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.Accounts;
+import org.payledger.ledger.model.Actor;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.server.http.Problem;
@@ -23,12 +25,13 @@ final class Precedents {
 
     private Precedents() {}
 
-    static CompletableFuture<Outcome<AccountDefinition>> create(Gateway gateway, AccountDefinition account) {
+    static CompletableFuture<Outcome<AccountDefinition>> create(Gateway gateway, AccountDefinition account,
+            @Nullable Actor actor) {
         boolean dots = account.id().equals(".") || account.id().equals("..");
-        if (!dots && isListed(account.currency())) return gateway.createAccount(account);
+        if (!dots && isListed(account.currency())) return gateway.createAccount(account, actor);
         return gateway.account(account.id()).thenCompose(found -> {
             if (found.isPresent() && (dots || found.get().definition().currency().equals(account.currency()))) {
-                return gateway.createAccount(account);
+                return gateway.createAccount(account, actor);
             }
             throw dots ? Problem.invalid("'id' may not be . or .., which a URL cannot hold") : unlisted("'currency'");
         });

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.model.Act;
 import org.payledger.ledger.model.ClockTolerance;
 import org.payledger.server.http.Fields;
 import org.payledger.server.http.Permission;
@@ -26,10 +27,14 @@ public final class TimeRoutes {
             long date = dateMicros.getAsLong();
             if (to > date + TOLERANCE_MICROS) throw body.invalid("to", "is ahead of the nodes' clocks");
             Gateway gateway = request.gateway();
+            Act act = Act.by(request.actor(), "cluster.advance_time", Times.format(Math.min(to, date)));
             // Time moves first, so that no write gets an old date once its shard has stopped waiting.
             return (body.has("clock") ? check(gateway, to, date, body) : completedFuture(false))
-                    .thenCompose(areRight -> gateway.advanceTime(Math.min(to, date)).thenCompose(
-                            time -> areRight ? gateway.confirmClocks().thenApply(_ -> time) : completedFuture(time)))
+                    .thenCompose(areRight -> gateway.log(act).thenCompose(_ -> gateway.advanceTime(Math.min(to, date)))
+                            .thenCompose(
+                                    time -> areRight
+                                            ? gateway.confirmClocks().thenApply(_ -> time)
+                                            : completedFuture(time)))
                     .thenApply(time -> {
                         String clock = Times.format(dateMicros.getAsLong());
                         return Response.json(200, json -> json.startObject().field("time", Times.format(time))

@@ -5,7 +5,7 @@ import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.orders.Receipt;
 import org.payledger.ledger.gateway.orders.Submitter;
 import org.payledger.ledger.model.AccountDefinition;
-import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.Actor;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Order;
@@ -15,6 +15,7 @@ import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.server.http.Fields;
 import org.payledger.server.http.Json;
+import org.payledger.server.http.Limits;
 import org.payledger.server.http.Permission;
 import org.payledger.server.http.Problem;
 import org.payledger.server.http.Query;
@@ -36,15 +37,16 @@ final class WriteRoutes {
     }
 
     void addTo(Routes routes) {
-        routes.post(ACCOUNTS, Permission.PAYMENTS, request -> {
+        routes.write(ACCOUNTS, Permission.PAYMENTS, WriteRights.FOR_ACCOUNTS, Limits.BODY_BYTES, request -> {
             Answers answers = Answers.single(request, Preference.of(request));
             createAccount(request.json(), answers, 0);
             return answers;
         });
         for (Orders kind : ORDERS) {
-            routes.post(kind.path(), kind.permission(), request -> single(request, kind));
+            routes.write(kind.path(), kind.permission(), WriteRights.scopesFor(kind), Limits.BODY_BYTES,
+                    request -> single(request, kind));
         }
-        routes.postLarge("/v1/batch", Permission.PAYMENTS,
+        routes.write("/v1/batch", Permission.PAYMENTS, WriteRights.FOR_BATCHES, Limits.LARGE_BODY_BYTES,
                 request -> Batch.start(request, Preference.of(request), () -> {}, "requests", this::item));
     }
 
@@ -60,6 +62,7 @@ final class WriteRoutes {
         Fields fields = Fields.item(element, "each of 'requests'").only(ITEM_FIELDS);
         String path = fields.is("path", PAYMENTS) ? PAYMENTS : fields.string("path");
         if (path.equals(ACCOUNTS)) {
+            answers.request.require(Permission.PAYMENTS, WriteRights.FOR_ACCOUNTS);
             createAccount(fields.object("body"), answers, item);
             return;
         }
@@ -71,7 +74,7 @@ final class WriteRoutes {
         }
         for (Orders kind : ORDERS) {
             if (!kind.path().equals(path)) continue;
-            if (kind.permission() != Permission.PAYMENTS) answers.request.require(kind.permission());
+            answers.request.require(kind.permission(), WriteRights.scopesFor(kind));
             IdempotencyKey key = IdempotencyKey.of(fields.string("key"), "'key'");
             String decoded = id;
             try {
@@ -89,13 +92,13 @@ final class WriteRoutes {
     private static void createAccount(Fields body, Answers answers, int item) {
         Gateway gateway = answers.request.gateway();
         AccountDefinition definition = Orders.definition(body);
-        if (definition.kind() != AccountKind.CUSTOMER || definition.openingBalance() > 0
-                || definition.creditLimit() > 0) {
-            answers.request.require(Permission.WRITE);
-        }
+        WriteRights.check(answers.request, definition);
         gateway.requireSwitchedOn(AccountDefinition.class, definition);
-        Precedents.create(gateway, definition).whenComplete((outcome, failure) -> answers.set(item,
-                failure != null ? Answer.of(failure) : Answer.of(outcome, created -> document(created, answers))));
+        Precedents.create(gateway, definition, Actor.of(answers.request.actor()))
+                .whenComplete((outcome, failure) -> answers.set(item,
+                        failure != null
+                                ? Answer.of(failure)
+                                : Answer.of(outcome, created -> document(created, answers))));
     }
 
     private static Json.Body document(AccountDefinition created, Answers answers) {
@@ -108,7 +111,7 @@ final class WriteRoutes {
     private void submit(Orders kind, String id, String spelt, IdempotencyKey key, Fields body, Answers answers,
             int item) {
         Gateway gateway = answers.request.gateway();
-        Order order = withinRole(kind.read(body, id, gateway.ids()), answers.request);
+        Order order = WriteRights.allowed(answers.request, kind.read(body, id, gateway.ids()));
         gateway.requireSwitchedOn(Order.class, order);
         if (kind == Orders.PAYMENT) answers.timed = traffic;
         Submitter attempt = new Attempt(answers, item,
@@ -127,19 +130,17 @@ final class WriteRoutes {
         });
     }
 
-    /** A debt makes spendable money. Only the payment's shard can tell whether a refund would make one. */
-    private static Order withinRole(Order order, Request request) {
-        if (!(order instanceof Order.Refund refund) || request.has(Permission.WRITE)) return order;
-        if (refund.ifShort() != null) request.require(Permission.WRITE);
-        return request.gateway().clusterVersion() >= Gateway.VERSION_8 ? refund.makingNoDebt() : refund;
-    }
-
     /** Goes on to the next form of an order for as long as the key turns out to be bound to another. */
     private static void submitAny(Gateway gateway, IdempotencyKey key, List<Order> forms, Submitter attempt) {
         submit(gateway, key, forms.getFirst(), forms.size() == 1 ? attempt : new Submitter() {
             @Override
             public boolean isWaiting() {
                 return attempt.isWaiting();
+            }
+
+            @Override
+            public long actor() {
+                return attempt.actor();
             }
 
             @Override

@@ -1,20 +1,33 @@
 package org.payledger.server.auth;
 
 import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.payledger.codec.Since;
+import org.payledger.ledger.model.Actor;
 import org.payledger.server.http.Permission;
+import org.payledger.server.http.Scope;
 
 /**
  * What is kept of an API key.
  *
  * @param hash see {@link Secrets#hash}
+ * @param scopes in their order, or null if it has none
  * @param created in microseconds since 1970; 0 for the key that the cluster began with
  */
-public record ApiKey(String hash, String name, Permission permission, long created) {
+public record ApiKey(String hash, String name, Permission permission, long created,
+        @Since(8) @Nullable List<Scope> scopes) {
     private static final int ID_DIGITS = 16;
+
+    public ApiKey(String hash, String name, Permission permission, long created) {
+        this(hash, name, permission, created, null);
+    }
 
     /** Whether the two differ at most in when they were created. */
     boolean isSameAs(ApiKey other) {
-        return hash.equals(other.hash) && name.equals(other.name) && permission == other.permission;
+        return hash.equals(other.hash) && name.equals(other.name) && permission == other.permission
+                && Objects.equals(scopes, other.scopes);
     }
 
     boolean isAdmin() {
@@ -35,6 +48,6 @@ public record ApiKey(String hash, String name, Permission permission, long creat
     }
 
     public static String idOf(String hash) {
-        return "key_" + hash.substring(0, ID_DIGITS);
+        return Actor.PREFIX + hash.substring(0, ID_DIGITS);
     }
 }

@@ -15,11 +15,13 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.model.Act;
 import org.payledger.ledger.model.Register;
 import org.payledger.runtime.Loop;
 import org.payledger.server.http.Authenticator;
 import org.payledger.server.http.Permission;
 import org.payledger.server.http.Problem;
+import org.payledger.server.http.Scope;
 import org.payledger.server.registers.SharedEdits;
 
 /**
@@ -50,7 +52,7 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
     private static final long PAUSE_MILLIS = 50;
 
     /** @param generation counts this node's copies, since a forced quorum can take the register's version back */
-    private record Copy(long generation, Register register, KeyTable table, Map<String, Permission> byHash) {}
+    private record Copy(long generation, Register register, KeyTable table, Map<String, ApiKey> byHash) {}
 
     /** A key, and whether it works. */
     public record Listed(ApiKey key, boolean on) {}
@@ -109,7 +111,19 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
 
     @Override
     public Permission permissionOf(String key) {
-        return copy.byHash().getOrDefault(Secrets.hash(key), Permission.PUBLIC);
+        ApiKey known = copy.byHash().get(Secrets.hash(key));
+        return known == null ? Permission.PUBLIC : known.permission();
+    }
+
+    @Override
+    public Set<Scope> scopesOf(String key) {
+        ApiKey known = copy.byHash().get(Secrets.hash(key));
+        return known == null || known.scopes() == null ? Set.of() : Set.copyOf(known.scopes());
+    }
+
+    @Override
+    public long numberOf(String key) {
+        return ApiKey.numberOf(Secrets.hash(key));
     }
 
     @Override
@@ -181,21 +195,22 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
      * @param actor the secret of the admin key that asks, here and in the other changes
      */
     public CompletableFuture<Listed> add(String actor, ApiKey key) {
-        return change(actor, table -> table.with(key, root)).thenApply(written -> listed(written, key.id()))
+        return change(actor, "api_key.create", key.id(), table -> table.with(key, root))
+                .thenApply(written -> listed(written, key.id()))
                 .thenCompose(added -> added.on && key.isAdmin()
                         ? spares.keep(added.key).thenApply(_ -> added)
                         : CompletableFuture.completedFuture(added));
     }
 
     public CompletableFuture<Listed> turnOn(String actor, String id) {
-        return change(actor, table -> table.turningOn(
+        return change(actor, "api_key.enable", id, table -> table.turningOn(
                 table.find(id, root).filter(table.live(root)::contains).orElseThrow(ApiKeys::notFound)))
                 .thenApply(written -> listed(written, id));
     }
 
     /** Completes once no node accepts the key. Doing it again gives the same answer. */
     public CompletableFuture<Listed> revoke(String actor, String id) {
-        return change(actor, table -> table.without(listed(table, id).key, root))
+        return change(actor, "api_key.revoke", id, table -> table.without(listed(table, id).key, root))
                 .thenApply(written -> listed(written, id))
                 .thenCompose(gone -> bind(gone.key).thenApply(_ -> gone));
     }
@@ -250,10 +265,10 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
     }
 
     /** The actor is judged by the very table that is edited, so a key that has been revoked changes nothing. */
-    private CompletableFuture<KeyTable> change(String actor, UnaryOperator<KeyTable> edit) {
+    private CompletableFuture<KeyTable> change(String actor, String action, String id, UnaryOperator<KeyTable> edit) {
         Copy before = copy;
         String actorsHash = Secrets.hash(actor);
-        return edits.apply(0, table -> {
+        return edits.apply(0, Act.by(numberOf(actor), action, id), table -> {
             KeyTable edited = edit.apply(table);
             if (!edited.equals(table) && table.working(root).stream().map(ApiKey::hash).noneMatch(actorsHash::equals))
                 throw Problem.unauthorized(REVOKED);
@@ -341,6 +356,6 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
         table.retired().forEach(key -> revoked.add(key.number()));
         return new Copy(copy.generation() + 1, register, table, table.working(root).stream()
                 .filter(key -> !revoked.contains(key.number()))
-                .collect(Collectors.toUnmodifiableMap(ApiKey::hash, ApiKey::permission)));
+                .collect(Collectors.toUnmodifiableMap(ApiKey::hash, key -> key)));
     }
 }

@@ -19,7 +19,8 @@ import org.payledger.server.http.Routes;
 
 /** The console's routes. */
 public final class Console {
-    private static final List<String> FILES = List.of("index.html", "console.css", "icon.svg", "account.js", "api.js",
+    private static final List<String> FILES = List.of("index.html", "console.css", "icon.svg", "access.js",
+            "account.js", "api.js",
             "app.js", "chart.js", "exceptions.js", "map.js", "overview.js", "payment.js", "period.js", "place.js",
             "trial-balance.js", "ui.js");
     private static final Map<String, String> TYPES = Map.of("html", "text/html", "css", "text/css", "js",

@@ -1,5 +1,6 @@
 package org.payledger.server.http;
 
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,16 @@ public interface Authenticator {
 
     /** What the key grants by this node's present knowledge: {@link Permission#PUBLIC} if it is unknown. */
     Permission permissionOf(String key);
+
+    /** What the key may do beyond that. It never changes while the key is known. */
+    default Set<Scope> scopesOf(String key) {
+        return Set.of();
+    }
+
+    /** The number by which records name the key as their actor, or 0 for none. */
+    default long numberOf(String key) {
+        return 0;
+    }
 
     /** Whether {@link #permissionOf} may be trusted without {@link #lookFor}. It may not after the node was away. */
     default boolean isCurrent() {

@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import java.net.InetAddress;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -148,7 +149,18 @@ final class Exchange implements Request, Admission.Waiter, BiConsumer<Response, 
 
     @Override
     public boolean has(Permission permission) {
-        return credential != null && connection.loop.guard().grantedTo(credential).includes(permission);
+        return credential != null && connection.loop.guard().grantedTo(credential).role().includes(permission);
+    }
+
+    @Override
+    public void require(Permission needed, Set<Scope> instead) {
+        if (credential == null) throw needed.lacking("");
+        connection.loop.guard().grantedTo(credential).require(needed, instead);
+    }
+
+    @Override
+    public long actor() {
+        return credential == null || !gateway().keepsActors() ? 0 : credential.actor();
     }
 
     @Override

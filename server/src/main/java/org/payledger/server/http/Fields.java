@@ -198,6 +198,18 @@ public final class Fields {
         return elements;
     }
 
+    public List<String> strings(String name) {
+        int array = require(name);
+        String rule = "must be an array of strings";
+        if (text.kind(array) != Kind.ARRAY) throw invalid(name, rule);
+        List<String> strings = new ArrayList<>();
+        for (int element = array + 1, end = text.after(array); element < end; element = text.after(element)) {
+            if (!text.isString(element)) throw invalid(name, rule);
+            strings.add(string(name, element));
+        }
+        return strings;
+    }
+
     /** A refusal that names a field of this object. */
     public Problem invalid(String name, String complaint) {
         return Problem.invalid(quote(name) + " " + complaint);

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.netty.channel.EventLoop;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -19,16 +20,19 @@ final class Guard {
 
     /** An Authorization header, and what it granted in one generation of the keys. */
     @SuppressWarnings("ArrayRecordComponent") // It is never written to.
-    record Credential(byte[] header, String key, Permission granted, long generation) {
+    record Credential(byte[] header, String key, long actor, Grant granted, long generation) {
         /**
          * False if this node does not know the key.
          *
          * @throws Problem if the key grants too little
          */
         boolean allows(Route route) {
-            if (granted == Permission.PUBLIC) return false;
-            if (granted.includes(route.permission())) return true;
-            throw route.permission().lacking();
+            if (isKnown()) granted.require(route.permission(), route.scopes());
+            return isKnown();
+        }
+
+        boolean isKnown() {
+            return granted.role() != Permission.PUBLIC;
         }
     }
 
@@ -60,7 +64,7 @@ final class Guard {
             throw Problem.unauthorized("send an API key in the header Authorization: Bearer <key>");
         }
         Credential judged = judge(header.getBytes(ISO_8859_1), Authenticator.keyIn(header));
-        if (judged.granted == Permission.PUBLIC) return judged;
+        if (!judged.isKnown()) return judged;
         if (sharedGeneration != judged.generation) shared.clear();
         sharedGeneration = judged.generation;
         Credential first = shared.computeIfAbsent(judged.key, _ -> judged);
@@ -78,7 +82,8 @@ final class Guard {
                 : authenticator.lookFor(doubted.key);
         return search.handleAsync((_, failure) -> {
             Credential now = judge(doubted.header, doubted.key);
-            if (failure != null && !(mayReadStatus(doubted.key, exchange) && now.granted.includes(route.permission())))
+            if (failure != null
+                    && !(mayReadStatus(doubted.key, exchange) && now.granted.role().includes(route.permission())))
                 throw Problem.of(failure);
             if (!now.allows(route)) throw Problem.unauthorized("the API key in Authorization is not valid");
             return true;
@@ -91,15 +96,19 @@ final class Guard {
     }
 
     /** What a request's key grants, now that it has been let in. If the key was unknown at first, it has since been found. */
-    Permission grantedTo(Credential credential) {
-        return credential.granted != Permission.PUBLIC
-                ? credential.granted
-                : authenticator.permissionOf(credential.key);
+    Grant grantedTo(Credential credential) {
+        return credential.isKnown() ? credential.granted : grantOf(credential.key);
+    }
+
+    /** The role is read first, so a key that has just become known has its scopes too. */
+    private Grant grantOf(String key) {
+        Permission role = authenticator.permissionOf(key);
+        return new Grant(role, role == Permission.PUBLIC ? Set.of() : authenticator.scopesOf(key));
     }
 
     private Credential judge(byte[] header, String key) {
         long generation = authenticator.generation();
-        return new Credential(header, key, authenticator.permissionOf(key), generation);
+        return new Credential(header, key, authenticator.numberOf(key), grantOf(key), generation);
     }
 
     private boolean mayReadStatus(String unconfirmed, Exchange exchange) {

@@ -12,9 +12,9 @@ public enum Permission {
     }
 
     /** The refusal of a key that grants less than this. */
-    Problem lacking() {
+    Problem lacking(String hint) {
         return new Problem(403, "forbidden",
-                "this request needs " + (this == ADMIN ? "an admin" : "a read-write") + " API key");
+                "this request needs " + (this == ADMIN ? "an admin" : "a read-write") + " API key" + hint);
     }
 
     private int rank() {

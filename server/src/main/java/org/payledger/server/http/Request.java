@@ -2,6 +2,7 @@ package org.payledger.server.http;
 
 import io.netty.channel.EventLoop;
 import java.net.InetAddress;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Gateway;
 
@@ -15,10 +16,16 @@ public sealed interface Request permits Exchange {
 
     /** Throws a 403 unless the caller has more than its route asks for, as some bodies and items need. */
     default void require(Permission needed) {
-        if (!has(needed)) throw needed.lacking();
+        require(needed, Set.of());
     }
 
+    /** The same, unless the caller has one of some scopes. */
+    void require(Permission needed, Set<Scope> instead);
+
     boolean has(Permission permission);
+
+    /** The number by which records are to name its API key. It is 0 without an API key, or until an upgrade is finalized. */
+    long actor();
 
     /** The query, which may hold only the parameters named. */
     Query query(String... known);

@@ -3,6 +3,7 @@ package org.payledger.server.http;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 
 /** The endpoints of a server. Add them all before it starts. */
@@ -25,6 +26,12 @@ public final class Routes {
 
     public Routes post(String path, Permission permission, Handler handler) {
         return add(HttpMethod.POST, path, permission, Limits.BODY_BYTES, false, handler);
+    }
+
+    /** A write that a key without the permission may make if it has the right one of some scopes. */
+    public Routes write(String path, Permission permission, Set<Scope> scopes, int maxBodyBytes, Handler handler) {
+        return add(
+                new Route(HttpMethod.POST, path, permission, scopes, maxBodyBytes, _ -> Lane.WRITES, false, handler));
     }
 
     /** Like {@link #post}, for a request that has no fields, and at most the query parameters named. */

@@ -14,6 +14,7 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.model.Act;
 import org.payledger.ledger.model.Register;
 
 /**
@@ -24,12 +25,14 @@ import org.payledger.ledger.model.Register;
 public final class SharedEdits<T> {
     private final class Edit {
         final UnaryOperator<T> change;
+        final @Nullable Act act;
         final CompletableFuture<Register> done = new CompletableFuture<>();
         /** What the latest try threw. It counts only if the edits before it were written. */
         @Nullable
         RuntimeException refusal;
 
-        Edit(UnaryOperator<T> change) {
+        Edit(@Nullable Act act, UnaryOperator<T> change) {
+            this.act = act;
             this.change = change;
         }
 
@@ -67,7 +70,12 @@ public final class SharedEdits<T> {
      * threw. The change must be idempotent, since a write that seems to have lost a race may have been delivered twice.
      */
     public CompletableFuture<Register> apply(int shard, UnaryOperator<T> change) {
-        Edit edit = new Edit(change);
+        return apply(shard, null, change);
+    }
+
+    /** @param act is logged by the write that has the change, unless that makes no difference */
+    public CompletableFuture<Register> apply(int shard, @Nullable Act act, UnaryOperator<T> change) {
+        Edit edit = new Edit(act, change);
         loop.execute(() -> {
             boolean idle = !waiting.containsKey(shard);
             waiting.computeIfAbsent(shard, _ -> new ArrayList<>()).add(edit);
@@ -94,11 +102,15 @@ public final class SharedEdits<T> {
     private CompletableFuture<Optional<Register>> write(int shard, Register read, List<Edit> edits) {
         T before = decode.apply(read);
         T after = before;
-        for (Edit edit : edits)
-            after = edit.tryOn(after);
-        return after.equals(before)
+        List<Act> acts = new ArrayList<>();
+        for (Edit edit : edits) {
+            T edited = edit.tryOn(after);
+            if (edit.act != null && !edited.equals(after)) acts.add(edit.act);
+            after = edited;
+        }
+        return after.equals(before) && acts.isEmpty()
                 ? completedFuture(Optional.of(read))
-                : gateway.compareAndSet(shard, name, read.version(), encode.apply(after));
+                : gateway.compareAndSet(shard, name, read.version(), encode.apply(after), acts);
     }
 
     private void end(Edit edit, Register written) {

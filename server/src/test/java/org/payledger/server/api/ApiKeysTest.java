@@ -91,7 +91,7 @@ class ApiKeysTest {
                 }
                 String method = route.method().name();
                 String path = route.path().replaceAll("\\{\\w+}", "0");
-                boolean admin = path.startsWith("/v1/api_keys");
+                boolean admin = path.startsWith("/v1/api_keys") || path.equals("/v1/admin_log");
                 boolean writes = !method.equals("GET") && !path.equals("/v1/snapshots");
                 assertThat(node.call(method, path, "", bearer("wrong")).status()).as(path).isEqualTo(401);
                 assertThat(node.call(method, path, "", bearer(reader)).status() == 403).as(path)

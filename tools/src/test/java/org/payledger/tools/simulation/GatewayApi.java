@@ -30,6 +30,7 @@ import org.payledger.ledger.gateway.orders.Submitter;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.AccountStatus;
+import org.payledger.ledger.model.Actor;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.IfShort;
@@ -54,6 +55,7 @@ import org.payledger.tools.chaos.load.StripeWebhooks;
 
 /** Answers the fault test's operations from a gateway, with the statuses and the fields that the HTTP API would give. */
 record GatewayApi(Gateway gateway, BooleanSupplier wanted) {
+    private static final Actor CALLER = new Actor(0x3f9a_1c0d_5e7b_2a46L);
     static final Reply NAMES_LOST_ID = unavailable("the id was lost");
     static final Reply LISTS_NO_ACCOUNT = reply(404, false, new Views.Problem("no account to list", false));
 
@@ -88,7 +90,7 @@ record GatewayApi(Gateway gateway, BooleanSupplier wanted) {
                 var definition = new AccountDefinition(open.id(), AccountKind.valueOf(constant(open.kind())),
                         open.currency(), open.openingBalance(), open.creditLimit());
                 gateway.requireSwitchedOn(AccountDefinition.class, definition);
-                yield gateway.createAccount(definition)
+                yield gateway.createAccount(definition, caller())
                         .thenApply(outcome -> written(outcome, account -> Map.of("id", account.id())));
             }
             case Operation.Keyed keyed -> submit(keyed)
@@ -137,6 +139,11 @@ record GatewayApi(Gateway gateway, BooleanSupplier wanted) {
             }
 
             @Override
+            public long actor() {
+                return Actor.numberOf(caller());
+            }
+
+            @Override
             public void paid(Receipt receipt) {
                 decided(new Outcome.Applied<>(receipt.recorded(), false));
             }
@@ -152,6 +159,10 @@ record GatewayApi(Gateway gateway, BooleanSupplier wanted) {
             }
         });
         return outcome;
+    }
+
+    private @Nullable Actor caller() {
+        return gateway.keepsActors() ? CALLER : null;
     }
 
     private Order order(Operation.Keyed keyed) {

@@ -87,10 +87,10 @@ final class JoiningTest {
             assertRefused(script, "revoked",
                     new Applicant("old", machine.url(), machine.peer(), "", true, new ClusterVersions(4, 5)),
                     "supports versions 4 to 5");
-            done(script, script.node(1).tokens().revoke(JoinTokens.idOf("revoked"))).join();
+            done(script, script.node(1).tokens().revoke(JoinTokens.idOf("revoked"), null)).join();
             assertRefused(script, "revoked", machine, "has been revoked");
 
-            done(script, script.node(1).tokens().issue("brief", 5_000_000)).join();
+            done(script, script.node(1).tokens().issue("brief", 5_000_000, null)).join();
             script.runFor(6);
             assertRefused(script, "brief", machine, "has expired");
             assertThat(script.cluster.map().members()).hasSize(3);
@@ -105,7 +105,7 @@ final class JoiningTest {
             script.cluster.isolate(2);
             script.runFor(5);
             var joining = script.node(0).tokens().admit("token", script.cluster.applicant(2, true));
-            done(script, script.node(1).tokens().revoke(JoinTokens.idOf("token"))).join();
+            done(script, script.node(1).tokens().revoke(JoinTokens.idOf("token"), null)).join();
             assertThat(joining).isNotDone();
             assertThat(done(script, joining).exceptionNow()).hasMessageContaining("has been revoked");
             assertThat(script.cluster.map().members()).hasSize(3);
@@ -300,7 +300,7 @@ final class JoiningTest {
     }
 
     private static void issue(Script script, String token) {
-        done(script, script.cluster.running().getFirst().tokens().issue(token, HOURS.toMicros(1))).join();
+        done(script, script.cluster.running().getFirst().tokens().issue(token, HOURS.toMicros(1), null)).join();
     }
 
     private static void join(Script script, int name, boolean takesReplicas) {

@@ -62,7 +62,7 @@ final class Operator {
     /** Every third machine that comes with a token only takes callers. */
     private CompletableFuture<ClusterMap> join(NodeProcess node, int name) {
         String token = "token-" + name;
-        return node.tokens().issue(token, TimeUnit.DAYS.toMicros(1))
+        return node.tokens().issue(token, TimeUnit.DAYS.toMicros(1), null)
                 .thenCompose(_ -> node.tokens().admit(token, cluster.applicant(name, name % 3 != 0)))
                 .thenApply(JoinTokens.Admitted::map).exceptionallyCompose(failure -> {
                     if (!(failure.getCause() instanceof JoinTokens.Refused refusal))

@@ -105,11 +105,11 @@ final class TwoClocksTest extends LedgerTimeScript {
     @ValueSource(ints = {-2, 365})
     void aWrongClockDecidesNothingAboutAToken(int days) {
         Cluster cluster = withTwoClocksApartBy(Duration.ofDays(days));
-        done(cluster, node(cluster, 0).tokens().issue("token", days < 0 ? 1 : HOURS.toMicros(1))).join();
+        done(cluster, node(cluster, 0).tokens().issue("token", days < 0 ? 1 : HOURS.toMicros(1), null)).join();
         var admitted = done(cluster, node(cluster, 1).tokens().admit("token", cluster.applicant(3, true)));
         assertThatThrownBy(admitted::join).isInstanceOf(Unavailable.class).hasMessageContaining("clock");
 
-        long expires = done(cluster, node(cluster, 1).tokens().issue("new", HOURS.toMicros(1))).join();
+        long expires = done(cluster, node(cluster, 1).tokens().issue("new", HOURS.toMicros(1), null)).join();
         assertThat(expires - HOURS.toMicros(1) - cluster.machine(0).wallMicros()).isBetween(-1_000_000L, 1_000_000L);
 
         cluster.machine(1).shiftClock(Duration.ofDays(-days));

@@ -1,6 +1,7 @@
 package org.payledger.client.model;
 
 import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,8 +9,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param role {@code read-only}, {@code payments}, {@code read-write} or {@code admin}
  * @param secret given only when the key is created
+ * @param scopes the writes that it may make beyond its role, or null if there are none
  */
-public record ApiKey(String id, String name, String role, @Nullable Instant created, @Nullable String secret) {
+public record ApiKey(String id, String name, String role, @Nullable Instant created, @Nullable String secret,
+        @Nullable List<String> scopes) {
     /** Leaves the secret out, so that it cannot reach a log. */
     @Override
     public String toString() {

@@ -3,8 +3,10 @@ package org.payledger.ledger.gateway.accounts;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.calls.Calls;
 import org.payledger.ledger.model.AccountDefinition;
+import org.payledger.ledger.model.Actor;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Command;
@@ -16,11 +18,13 @@ public final class Creation extends Calls.Result<Outcome<AccountDefinition>> {
     private final Calls calls;
     private final PrerequisiteFetcher fetcher;
     private final AccountDefinition definition;
+    private final @Nullable Actor actor;
     private final int slot;
     private final int home;
     private final long since;
 
-    public Creation(Calls calls, PrerequisiteFetcher fetcher, AccountDefinition definition) {
+    public Creation(Calls calls, PrerequisiteFetcher fetcher, AccountDefinition definition, @Nullable Actor actor) {
+        this.actor = actor;
         this.calls = calls;
         this.fetcher = fetcher;
         this.definition = definition;
@@ -30,7 +34,7 @@ public final class Creation extends Calls.Result<Outcome<AccountDefinition>> {
     }
 
     public CompletableFuture<Outcome<AccountDefinition>> start() {
-        return calls.start(home, new Command.Create(definition, List.of()), this);
+        return calls.start(home, new Command.Create(definition, List.of(), actor), this);
     }
 
     @Override
@@ -52,6 +56,6 @@ public final class Creation extends Calls.Result<Outcome<AccountDefinition>> {
     }
 
     private IntFunction<CompletableFuture<Reply>> sender(List<Evidence> evidence) {
-        return shard -> calls.start(shard, new Command.Create(definition, evidence));
+        return shard -> calls.start(shard, new Command.Create(definition, evidence, actor));
     }
 }

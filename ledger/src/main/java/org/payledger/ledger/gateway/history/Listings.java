@@ -19,6 +19,7 @@ import org.payledger.ledger.gateway.calls.Invalid;
 import org.payledger.ledger.gateway.calls.Merge;
 import org.payledger.ledger.gateway.calls.Page;
 import org.payledger.ledger.gateway.calls.Unavailable;
+import org.payledger.ledger.model.Act;
 import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.Recorded;
@@ -61,20 +62,22 @@ public final class Listings {
         this.calls = calls;
     }
 
-    public CompletableFuture<Page<Recorded>> feed(int shard, @Nullable Long from, @Nullable String cursor, int limit) {
+    public CompletableFuture<Page<Recorded>> feed(int shard, @Nullable Long from, @Nullable String cursor, int limit,
+            boolean withActs) {
         FeedCursor start = cursor == null
                 ? new FeedCursor(shard, 0, from == null ? 0 : from)
                 : Cursors.parse(FeedCursor.class, cursor);
         Cursors.check(start.shard == shard && start.position >= 0 && (from == null || start.time >= from));
-        return calls.read(shard, new Query.Records(start.position, start.time, limit)).thenApply(reply -> {
-            if (!(reply instanceof Reply.Transactions(List<Recorded> found, _))) {
-                throw new Invalid("cursor follows a transaction that was lost in a restore or a forced quorum");
-            }
-            FeedCursor next = found.isEmpty()
-                    ? start
-                    : new FeedCursor(shard, found.getLast().position(), found.getLast().time());
-            return new Page<>(found, Cursors.format(FeedCursor.class, next));
-        });
+        return calls.read(shard, new Query.Records(start.position, start.time, limit, withActs ? true : null))
+                .thenApply(reply -> {
+                    if (!(reply instanceof Reply.Transactions(List<Recorded> found, _))) {
+                        throw new Invalid("cursor follows a transaction that was lost in a restore or a forced quorum");
+                    }
+                    FeedCursor next = found.isEmpty()
+                            ? start
+                            : new FeedCursor(shard, found.getLast().position(), found.getLast().time());
+                    return new Page<>(found, Cursors.format(FeedCursor.class, next));
+                });
     }
 
     public CompletableFuture<Page<Case.Listed>> cases(boolean open, @Nullable String cursor, int limit,
@@ -88,13 +91,13 @@ public final class Listings {
         return answeringShards(skipped).thenCompose(merge::page).thenApply(Listings::shortened);
     }
 
-    public CompletableFuture<Optional<Case.Listed>> close(String id, String note) {
+    public CompletableFuture<Optional<Case.Listed>> close(String id, String note, @Nullable Act act) {
         if (!id.matches(Case.Listed.PREFIX + "[0-9a-f]{36}")) return completedFuture(Optional.empty());
         ByteBuffer place = ByteBuffer.wrap(HexFormat.of().parseHex(id, Case.Listed.PREFIX.length(), id.length()));
         int shard = place.getChar();
         var close = new Command.CloseCase(new Digest(place.getLong(), place.getLong()), note);
         return EveryShard.includes(calls, shard).thenCompose(exists -> exists
-                ? calls.write(shard, close)
+                ? calls.write(shard, act == null ? close : new Command.CloseAndLog(act, close))
                         .thenApply(reply -> ((Reply.Cases) reply).cases().stream().findFirst())
                 : completedFuture(Optional.empty()));
     }

@@ -37,6 +37,11 @@ public final class Searches {
             return new Cursor(by, text, asOf, shards, last.time(), last.shard(), last.position(), trace, paymentsOnly);
         }
 
+        /** The place that follows every shard's rows of a time. */
+        Cursor past(long micros) {
+            return new Cursor(by, text, asOf, shards, Math.min(micros, asOf), shards, 0, trace, paymentsOnly);
+        }
+
         String after(Recorded last) {
             return Cursors.format(Cursor.class, at(last));
         }
@@ -55,6 +60,12 @@ public final class Searches {
     public CompletableFuture<Page<Recorded>> transactions(String reference, @Nullable String cursor, int limit) {
         return start(SearchBy.REFERENCE, reference, false, cursor)
                 .thenCompose(from -> page(from, limit, row -> reference.equals(row.cause().reference())));
+    }
+
+    /** The administrative log after a time, oldest first. */
+    public CompletableFuture<Page<Recorded>> administration(long after, @Nullable String cursor, int limit) {
+        return start(SearchBy.ADMINISTRATION, "", false, cursor)
+                .thenCompose(from -> page(from.time > after ? from : from.past(after), limit, _ -> true));
     }
 
     /** Payments as they are now. By charge or refund, those that show it now, or for which it was generated. */
@@ -80,7 +91,7 @@ public final class Searches {
 
     private static boolean shows(Tracked payment, SearchBy by, String text) {
         return switch (by) {
-            case REFERENCE -> true;
+            case REFERENCE, ADMINISTRATION -> true;
             case CHARGE -> Stream.ofNullable(payment.view().charge()).anyMatch(bound -> bound.id().equals(text));
             case REFUND -> payment.view().lines().stream().anyMatch(line -> line.fact().type().isRefund()
                     && (line.fact().id().equals(text) || line.processorId().equals(text)

@@ -8,9 +8,16 @@ import org.payledger.ledger.model.Recorded;
 /** A submitter for callers that want a future and a whole record. */
 public final class FutureOutcome extends CompletableFuture<Outcome<Recorded>> implements Submitter {
     private final BooleanSupplier wanted;
+    private final long actor;
 
-    public FutureOutcome(BooleanSupplier wanted) {
+    public FutureOutcome(BooleanSupplier wanted, long actor) {
         this.wanted = wanted;
+        this.actor = actor;
+    }
+
+    @Override
+    public long actor() {
+        return actor;
     }
 
     @Override

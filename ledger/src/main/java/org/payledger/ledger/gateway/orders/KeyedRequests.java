@@ -23,6 +23,7 @@ import org.payledger.ledger.gateway.calls.ShardPort;
 import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.gateway.notices.Notices;
 import org.payledger.ledger.model.Accounts;
+import org.payledger.ledger.model.Actor;
 import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.Fingerprints;
 import org.payledger.ledger.model.Hashes;
@@ -139,7 +140,7 @@ public final class KeyedRequests {
             boolean withOrder = aimAt(shard, order);
             Calls.Outbox outbox = calls.outbox(shard, ShardPort.Access.START);
             CommandWriter.claim(outbox.frame(), slot, keyHigh, keyLow, fingerprint.high(), fingerprint.low(), executor,
-                    encoded, 0, withOrder ? encoded.length : 0);
+                    encoded, 0, withOrder ? encoded.length : 0, withOrder ? submitter.actor() : Actor.NONE);
             outbox.await(this);
             invitation = invitations.consider(order, executor);
         }
@@ -165,7 +166,7 @@ public final class KeyedRequests {
                 shard = reply.shard();
                 Calls.Outbox outbox = calls.outbox(shard, ShardPort.Access.FINISH);
                 CommandWriter.execute(outbox.frame(), slot, keyHigh, keyLow, time, encoded, 0, encoded.length,
-                        List.of());
+                        List.of(), submitter.actor());
                 outbox.await(this);
             } else {
                 completedFuture(reply.reply()).thenCompose(claimed ? this::afterExecute : this::afterClaim)
@@ -247,7 +248,7 @@ public final class KeyedRequests {
                     .thenCompose(replacement -> {
                         if (replacement.equals(subject)) return completedFuture(outcome);
                         Order amended = order().about(replacement);
-                        FutureOutcome again = new FutureOutcome(this::isWanted);
+                        FutureOutcome again = new FutureOutcome(this::isWanted, submitter.actor());
                         new Submission(key(), Frames.ORDERS.encode(amended), again).claim(amended);
                         return again;
                     });
@@ -356,7 +357,8 @@ public final class KeyedRequests {
             return evidence -> calls.isOutdated(claim.shard(), since)
                     ? failedFuture(Unavailable.ofOutdatedClaim())
                     : calls.write(claim.shard(),
-                            new Command.Execute(key(), claim.time(), what, List.of(), withAmendment(what, evidence)))
+                            new Command.Execute(key(), claim.time(), what, List.of(), withAmendment(what, evidence),
+                                    Actor.of(submitter.actor())))
                             .thenApply(reply -> {
                                 if (reply instanceof Reply.Doubting) throw Unavailable.whileMending(claim.shard());
                                 return inFull(reply, claim.shard(), key(), what);
@@ -377,7 +379,7 @@ public final class KeyedRequests {
 
         private Command.ClaimKey claimAt(int named, boolean withOrder) {
             return new Command.ClaimKey(key(), Fingerprints.of(sha256, order(), encoded), named,
-                    withOrder ? order() : null);
+                    withOrder ? order() : null, withOrder ? Actor.of(submitter.actor()) : null);
         }
     }
 

@@ -1,5 +1,6 @@
 package org.payledger.ledger.gateway.orders;
 
+import org.payledger.ledger.model.Actor;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 
@@ -7,6 +8,11 @@ import org.payledger.ledger.model.Recorded;
 public interface Submitter {
     /** Whether the caller still waits. If not, an order that meets contention is left undecided. */
     boolean isWaiting();
+
+    /** The number of the {@link Actor} that the order's records are to name. */
+    default long actor() {
+        return Actor.NONE;
+    }
 
     /** The usual end of a payment. */
     void paid(Receipt receipt);

@@ -146,6 +146,11 @@ public final class Cases {
         return Reply.OK;
     }
 
+    public boolean isOpen(Digest digest) {
+        Case raised = rows.get(RowKeys.raised(digest));
+        return raised != null && raised.note() == null;
+    }
+
     /** The first note stands. */
     public Reply close(Digest digest, String note) {
         Case raised = rows.get(RowKeys.raised(digest));

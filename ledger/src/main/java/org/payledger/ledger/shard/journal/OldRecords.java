@@ -71,7 +71,8 @@ public final class OldRecords {
     public Reply page() {
         if (walk == null) return Reply.OK;
         long after = walk.left.getFirst().after;
-        return new Reply.Unindexed(after, ((Reply.Transactions) journal.after(after, RECORDS_PER_PAGE)).transactions());
+        return new Reply.Unindexed(after,
+                ((Reply.Transactions) journal.after(after, RECORDS_PER_PAGE, false)).transactions());
     }
 
     /** It may come twice, or from two janitors, so it counts only for the stretch whose page it has. */

@@ -196,7 +196,7 @@ public final class KeyedOrders {
         if (recovery.holdsBack()) return recovery.doubts();
         boolean late = keys.pastWindow(claimTime);
         if ((late && header.ageing.timed()) || recovery.isFenced(command.slot, claimTime)) return new Reply.Lapsed();
-        journal.executing(KeyHash.prefix(command.slot, command.keyHigh));
+        journal.executing(KeyHash.prefix(command.slot, command.keyHigh), command.actor);
         Reply reply;
         if (late) {
             reply = Reply.Refused.of(Refusal.Reason.IDEMPOTENCY_KEY_EXPIRED);
@@ -205,7 +205,7 @@ public final class KeyedOrders {
         } else {
             reply = orders.execute(command, claimTime, false);
         }
-        journal.executing(KeyHash.NO_PREFIX);
+        journal.executed();
         TransactionId subject = command.other == null ? null : command.other.subject();
         if (reply instanceof Reply.Refused && subject != null && journal.hasLost(subject)) reply = ofLost(subject);
         if (reply instanceof Reply.Refused(Refusal refusal, _))

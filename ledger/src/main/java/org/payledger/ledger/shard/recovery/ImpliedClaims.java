@@ -177,7 +177,7 @@ public final class ImpliedClaims {
             case Cause.Reversal reversal ->
                 new Order.Reversal(recorded.resolve(reversal.reverses()), reversal.metadata(), reversal.ifShort());
             case Cause.Update update -> new Order.Update(update.account(), update.status(), update.metadata());
-            case Cause.Creation _,Cause.Opening _,Cause.Notification _,Cause.Reported _,Cause.Shortfall _,Cause.Repayment _,Cause.Seal _ ->
+            case Cause.Administration _,Cause.Creation _,Cause.Opening _,Cause.Notification _,Cause.Reported _,Cause.Shortfall _,Cause.Repayment _,Cause.Seal _ ->
                 throw new IllegalStateException("no key leads to " + recorded);
         };
     }

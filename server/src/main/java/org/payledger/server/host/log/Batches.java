@@ -49,9 +49,13 @@ public final class Batches {
         return shard.rulesFor(RuleVersion.numbered(clusterVersion.getAsInt(), "a cluster map"));
     }
 
-    /** A gateway may hear of a new cluster version a moment before this node does. */
-    public boolean mayBeLogged(CheckedFrame frame, Shard shard) {
-        if (frame.fault() == null) return frame.neededVersion() <= rulesFor(shard).number();
+    /** A gateway may hear of a new cluster version a moment before this node does, and should then send its frame again. */
+    public boolean isEarly(CheckedFrame frame, Shard shard) {
+        return frame.neededVersion() > rulesFor(shard).number();
+    }
+
+    public boolean mayBeLogged(CheckedFrame frame) {
+        if (frame.fault() == null) return true;
         LOG.error("Dropped a malformed frame for shard {}: {}", number, frame.fault().getMessage());
         return false;
     }
