@@ -18,3 +18,5 @@ Now an upload is any stretch whose last index has risen, for `Silence` too.
 **What else changed.** A takeover that sees a rival before it has claimed is declined at once, and no longer claims first.
 
 **Cost.** A takeover lists each archive once more in each step, and reads the claims in its first two watches too. The waits are as before.
+
+A later change added [disputes](disputing-a-claim.md) as a fourth sign.

@@ -12,7 +12,7 @@ unreadable), or with another `IOException`, which says nothing about the object.
 | A limit on a call's whole time | Files have any size. The limit is on silence instead, and stores report their progress. |
 | Interrupting a late call | A call to a dead mount ignores that, and closing its channel can block the one who interrupts. |
 | A pool of threads | A thread inherits its maker's priority on Linux, so an urgent call could get one that background work had made. |
-| A fixed limit on abandoned threads | Once it was reached, a new mount would never be tried. Attempts are spaced out instead, after 256 in a row with no end. |
+| A fixed limit on abandoned threads | Once it was reached, a new mount would never be tried. Spacing the attempts out instead [delayed the claims](bugs/long-hang-delays-the-claims.md). Now a process that can be killed tries first. |
 | Only a deadline of 30 s | A node would pay for that long after a takeover on a replaced mount. So reads begin again every 4 s, and the first answer wins. |
 | Beginning silent writes again | A caller that hears of success assumes that no attempt is still on its way. Writes fail instead. |
 | Turning the SDK's retries off | One failed part would then restart a whole file. They stay, and the layer repeats the call for 15 s after them. |

@@ -38,6 +38,9 @@ public interface Arbiter {
         return Optional.empty();
     }
 
+    /** Says that a replica has been stopped by a claim while its group was serving, which the claimant must learn. */
+    default void dispute(int group, History history) {}
+
     /** Reads the claims again. It completes within seconds, whether or not they could be read. */
     default CompletableFuture<?> refresh() {
         return CompletableFuture.completedFuture(true);

@@ -15,7 +15,7 @@ import org.payledger.server.objects.ObjectStore;
  * every earlier one, and a restore that takes over claims the whole cluster. A claim is all in its object's name, so one listing
  * reads them, and those of two archives can simply be joined.
  *
- * @param names of the objects, with those that withdraw others
+ * @param names of the objects, with those that withdraw or dispute others
  */
 public record Claims(Set<String> names) {
     public static final Claims NONE = new Claims(Set.of());
@@ -24,12 +24,14 @@ public record Claims(Set<String> names) {
 
     private static final String TAKEOVER = "taken-over-by-";
     private static final String WITHDRAWN = ".withdrawn";
+    private static final String DISPUTED = ".disputed";
     private static final byte[] NOTHING = {'\n'};
 
     public static Claims in(ClusterArchive archive) throws IOException {
         return new Claims(archive.store().list(archive.folder() + FOLDER).stream().map(ObjectStore.Listed::name)
                 .filter(name -> name
-                        .matches("(shard-[0-9]+-[0-9a-f]{16}-[0-9]{1,9}|" + TAKEOVER + "[^.]+)(\\.withdrawn)?"))
+                        .matches("(shard-[0-9]+-[0-9a-f]{16}-[0-9]{1,9}|" + TAKEOVER
+                                + "[^.]+)(\\.withdrawn|\\.disputed)?"))
                 .collect(Collectors.toUnmodifiableSet()));
     }
 
@@ -53,6 +55,22 @@ public record Claims(Set<String> names) {
 
     public static String withdrawalOf(String name) {
         return name + WITHDRAWN;
+    }
+
+    /**
+     * Tells the makers of the claims against a lineage that this was serving when it read them. It writes nothing to an archive
+     * that lacks such claims.
+     */
+    public static void dispute(ClusterArchive archive, int shard, History history) throws IOException {
+        Claims claims = in(archive);
+        for (String cluster : claims.successors())
+            make(archive, ofTakeOver(cluster) + DISPUTED);
+        if (claims.successors().isEmpty() && !claims.admit(shard, history))
+            make(archive, nameOf(shard, claims.of(shard).getLast()) + DISPUTED);
+    }
+
+    boolean isDisputed(String name) {
+        return names.contains(name + DISPUTED);
     }
 
     public static String objectOf(ClusterArchive archive, String name) {
@@ -97,7 +115,7 @@ public record Claims(Set<String> names) {
 
     private Stream<String> standing(String prefix) {
         return names.stream()
-                .filter(name -> name.startsWith(prefix) && !name.endsWith(WITHDRAWN)
+                .filter(name -> name.startsWith(prefix) && !name.endsWith(WITHDRAWN) && !name.endsWith(DISPUTED)
                         && !names.contains(name + WITHDRAWN))
                 .map(name -> name.substring(prefix.length())).sorted();
     }

@@ -1,6 +1,7 @@
 package org.payledger.server.archive;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -22,8 +23,8 @@ import org.payledger.storage.files.FileFailures;
  * takeover fences all the shards of several clusters.
  *
  * <p>
- * The caller {@linkplain #watch watches}, {@linkplain #claim claims}, waits until every leader must have read the claim, and
- * watches again. If there is an objection, or it gives up for another reason, it {@linkplain #withdraw withdraws}.
+ * The caller {@linkplain #watch watches}, {@linkplain #claim claims}, waits {@linkplain #periodFor until} every node must have
+ * read the claim, and watches again. A side that was serving has then uploaded, or has disputed the claim as it stopped. If there is an objection, or it gives up for another reason, it {@linkplain #withdraw withdraws}.
  *
  * <p>
  * Each step tries every archive before it fails, so one that is out of reach never keeps another from being fenced or released, and
@@ -37,7 +38,9 @@ public final class Fence {
         /** Another forced quorum has claimed the shard since the first watch. */
         FORCED_QUORUM,
         /** A restore has claimed the cluster, and this fence does not supersede it. */
-        TAKEOVER
+        TAKEOVER,
+        /** A replica was serving when it read this fence's claim. */
+        DISPUTE
     }
 
     /** @param claims those that the archive held when it showed the sign */
@@ -69,6 +72,11 @@ public final class Fence {
         this.archives = archives;
         this.onlyShard = onlyShard;
         this.superseded = superseded;
+    }
+
+    /** Within this time, a leader that reaches its archive uploads, and a node reads a claim and disputes it. */
+    public static Duration periodFor(Duration chunkEvery) {
+        return chunkEvery.multipliedBy(3).dividedBy(2);
     }
 
     /** For a forced quorum. It supersedes those that its first watch finds, and gives way to every takeover. */
@@ -145,6 +153,7 @@ public final class Fence {
             found.add(new Objection(Sign.TAKEOVER, archive, claims));
         if (before != null && onlyShard != null && hasRivalOrder(onlyShard, before.claims, claims))
             found.add(new Objection(Sign.FORCED_QUORUM, archive, claims));
+        if (own != null && claims.isDisputed(own)) found.add(new Objection(Sign.DISPUTE, archive, claims));
 
         Map<Integer, List<Extent>> logs = new HashMap<>();
         for (int shard : shardsIn(archive)) {

@@ -221,10 +221,15 @@ public final class TakeOver implements AutoCloseable {
         }
         if (objection.isEmpty()) return;
         ClusterArchive archive = objection.get().archive();
-        throw new Declined(objection.get().sign() == Fence.Sign.UPLOAD
-                ? "the cluster " + archive.cluster() + " still uploads to " + archive.store().describe(archive.folder())
-                        + ", so it may be serving. Stop all its nodes, and give the command again"
-                : "another restore is taking the ledger over. Let only one of them run");
+        throw new Declined(switch (objection.get().sign()) {
+            case UPLOAD -> "the cluster " + archive.cluster() + " still uploads to "
+                    + archive.store().describe(archive.folder())
+                    + ", so it may be serving. Stop all its nodes, and give the command again";
+            case DISPUTE -> "the cluster " + archive.cluster() + " was serving when it read the claim in "
+                    + archive.store().describe(archive.folder())
+                    + ". Let it upload its last payments, stop all its nodes, and give the command again";
+            case TAKEOVER, FORCED_QUORUM -> "another restore is taking the ledger over. Let only one of them run";
+        });
     }
 
     private static byte[] contentsOf(ClusterArchive claimed, @Nullable Location archive, long reachMicros)

@@ -9,13 +9,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 
 /**
  * The layer through which every call reaches a directory or a bucket. A call ends with its answer, with {@link BadObject} if the
  * object is absent or cannot be read, or with another {@link IOException}, which says nothing about the object.
  *
  * <p>A call to a dead mount may never return, and cannot be interrupted. So each attempt has a thread of its own, which is left
- * behind at the deadline. That thread is a new one, so that it has its caller's priority.
+ * behind at the deadline. That thread is a new one, so that it has its caller's priority. Once the {@link ThreadBudget} runs
+ * low, an attempt begins with a {@link Probe}, so that a hang costs no more threads and a new mount is still found at once.
  */
 final class GuardedStore implements ObjectStore {
     /**
@@ -41,18 +43,23 @@ final class GuardedStore implements ObjectStore {
         T make() throws IOException;
     }
 
+    private enum Kind {
+        LISTING, READ,
+        /** It changes the store or a local file, so that only one attempt may run. */
+        CHANGE
+    }
+
+    /** @param probe takes the path of the name, if the store is a directory */
+    private record Request<T>(String name, Kind kind, Function<Path, Probe> probe, Call<T> call) {}
+
     /** Silence is counted in these, so that a pause of this process is not held against the store. */
     private static final Duration TICK = Duration.ofMillis(100);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(500);
     private static final int MIN_ATTEMPTS = 4;
-    /** Beyond this many attempts in a row with no end, each spaces the next ones out, which leaves 3,000 threads after a day. */
-    private static final int FREE_ATTEMPTS = 256;
-    private static final long SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private final ObjectStore store;
     private final Limits limits;
-    private int unanswered;
-    private long attemptedNanos;
+    private final ThreadBudget budget = new ThreadBudget(ThreadBudget::mountTable);
 
     GuardedStore(ObjectStore store, Limits limits) {
         this.store = store;
@@ -61,12 +68,12 @@ final class GuardedStore implements ObjectStore {
 
     @Override
     public boolean create(String name, byte[] bytes) throws IOException {
-        return call(name, false, () -> store.create(name, bytes));
+        return call(name, Kind.CHANGE, Probe::writing, () -> store.create(name, bytes));
     }
 
     @Override
     public void upload(String name, Path file) throws IOException {
-        call(name, false, () -> {
+        call(name, Kind.CHANGE, Probe::writing, () -> {
             store.upload(name, file);
             return true;
         });
@@ -74,12 +81,13 @@ final class GuardedStore implements ObjectStore {
 
     @Override
     public byte[] read(String name, long from, int mostBytes) throws IOException {
-        return call(name, true, () -> store.read(name, from, mostBytes));
+        return call(name, Kind.READ, path -> Probe.reading(path, from, mostBytes),
+                () -> store.read(name, from, mostBytes));
     }
 
     @Override
     public void download(String name, Path file) throws IOException {
-        call(name, false, () -> {
+        call(name, Kind.CHANGE, path -> Probe.reading(path, 0, Integer.MAX_VALUE), () -> {
             store.download(name, file);
             return true;
         });
@@ -87,12 +95,13 @@ final class GuardedStore implements ObjectStore {
 
     @Override
     public List<Listed> list(String folder, String after, String before) throws IOException {
-        return call(folder, true, () -> store.list(folder, after, before));
+        return call(folder, Kind.LISTING, path -> Probe.listing(path, after.isEmpty() && before.isEmpty()),
+                () -> store.list(folder, after, before));
     }
 
     @Override
     public void delete(String name) throws IOException {
-        call(name, false, () -> {
+        call(name, Kind.CHANGE, Probe::writing, () -> {
             store.delete(name);
             return true;
         });
@@ -100,7 +109,7 @@ final class GuardedStore implements ObjectStore {
 
     @Override
     public void requireFit(String folder) throws IOException {
-        call(folder, false, () -> {
+        call(folder, Kind.CHANGE, path -> Probe.listing(path, true), () -> {
             store.requireFit(folder);
             return true;
         });
@@ -116,13 +125,12 @@ final class GuardedStore implements ObjectStore {
         store.close();
     }
 
-    /** @param isHarmless whether it changes nothing, so that several attempts may run at once */
-    private <T> T call(String name, boolean isHarmless, Call<T> call) throws IOException {
+    private <T> T call(String name, Kind kind, Function<Path, Probe> probe, Call<T> call) throws IOException {
         try {
             long busySince = 0;
             for (int attempt = 1;; attempt++) {
                 try {
-                    return await(name, isHarmless, call);
+                    return await(new Request<>(name, kind, probe, call));
                 } catch (Busy e) {
                     if (attempt == 1) busySince = System.nanoTime();
                     if (attempt >= MIN_ATTEMPTS && System.nanoTime() - busySince >= limits.retryFor.toNanos()) throw e;
@@ -135,23 +143,25 @@ final class GuardedStore implements ObjectStore {
         }
     }
 
-    private <T> T await(String name, boolean isHarmless, Call<T> call) throws IOException, InterruptedException {
+    private <T> T await(Request<T> request) throws IOException, InterruptedException {
         var answer = new CompletableFuture<T>();
         try (var progress = new Progress()) {
             boolean isDue = true;
+            // A read that moves a little and then hangs would otherwise be begun again for ever.
+            long attemptsLeft = request.kind == Kind.CHANGE ? 1 : limits.silence.dividedBy(limits.rereadAfter) + 1;
             for (long silent = 0; silent < limits.silence.dividedBy(TICK);) {
-                if (isDue && mayAttempt()) {
-                    Thread.ofPlatform().daemon().name("store-call").start(() -> attempt(call, progress, answer));
+                if (isDue && attemptsLeft > 0 && begin(request, progress, answer)) {
+                    attemptsLeft--;
                     isDue = false;
                 }
                 try {
                     return answer.get(TICK.toNanos(), TimeUnit.NANOSECONDS);
                 } catch (TimeoutException _) {
                     silent = progress.wasMade() ? 0 : silent + 1;
-                    isDue |= isHarmless && silent > 0 && silent % limits.rereadAfter.dividedBy(TICK) == 0;
+                    isDue |= silent > 0 && silent % limits.rereadAfter.dividedBy(TICK) == 0;
                 }
             }
-            throw new IOException(describe(name) + " does not answer");
+            throw new IOException(describe(request.name) + " does not answer");
         } catch (ExecutionException e) {
             if (e.getCause() instanceof IOException failure) throw failure;
             if (e.getCause() instanceof RuntimeException failure) throw failure;
@@ -160,22 +170,31 @@ final class GuardedStore implements ObjectStore {
         }
     }
 
-    private <T> void attempt(Call<T> call, Progress progress, CompletableFuture<T> answer) {
+    /** False if no thread can be had now. */
+    private <T> boolean begin(Request<T> request, Progress progress, CompletableFuture<T> answer) {
+        ThreadBudget.Permit permit = budget.take(request.kind == Kind.LISTING);
+        if (permit == null) return false;
         try {
-            answer.complete(progress.during(call::make));
-        } catch (IOException | RuntimeException | Error e) {
-            answer.completeExceptionally(e);
-        }
-        synchronized (this) {
-            unanswered = 0;
+            Thread.ofPlatform().daemon().name("store-call").start(() -> attempt(request, permit, progress, answer));
+            return true;
+        } catch (OutOfMemoryError e) {
+            budget.giveBack(permit);
+            throw e;
         }
     }
 
-    private synchronized boolean mayAttempt() {
-        long now = System.nanoTime();
-        if (unanswered >= FREE_ATTEMPTS && now - attemptedNanos < unanswered * SPACING_NANOS) return false;
-        unanswered++;
-        attemptedNanos = now;
-        return true;
+    private <T> void attempt(Request<T> request, ThreadBudget.Permit permit, Progress progress,
+            CompletableFuture<T> answer) {
+        try {
+            answer.complete(progress.during(() -> {
+                if (permit.needsProbe() && store instanceof DirectoryStore directory)
+                    request.probe.apply(directory.root().resolve(request.name)).run();
+                return request.call.make();
+            }));
+        } catch (IOException | RuntimeException | Error e) {
+            answer.completeExceptionally(e);
+        } finally {
+            budget.giveBack(permit);
+        }
     }
 }

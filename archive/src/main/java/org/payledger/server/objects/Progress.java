@@ -4,6 +4,7 @@ import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** How a store tells {@link GuardedStore} that a long call is moving, and learns that its caller has given up. */
@@ -11,7 +12,7 @@ final class Progress implements AutoCloseable {
     private static final ScopedValue<Progress> CURRENT = ScopedValue.newInstance();
 
     private final AtomicBoolean made = new AtomicBoolean();
-    private volatile boolean isOver;
+    private final CompletableFuture<Boolean> over = new CompletableFuture<>();
 
     /**
      * Throws if the caller has gone on. That may be using its file for something else by now, so call this between reading bytes
@@ -19,8 +20,13 @@ final class Progress implements AutoCloseable {
      */
     static void report() throws InterruptedIOException {
         if (!CURRENT.isBound()) return;
-        if (CURRENT.get().isOver) throw new InterruptedIOException("the caller has given up");
+        if (CURRENT.get().over.isDone()) throw new InterruptedIOException("the caller has given up");
         CURRENT.get().made.set(true);
+    }
+
+    /** Has something run once the present call's caller has gone on. It must not block. */
+    static void onEnd(Runnable action) {
+        CURRENT.get().over.thenRun(action);
     }
 
     /** Reports after each block. */
@@ -46,6 +52,6 @@ final class Progress implements AutoCloseable {
 
     @Override
     public void close() {
-        isOver = true;
+        over.complete(true);
     }
 }

@@ -15,7 +15,6 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.payledger.testkit.KnownIssue;
 
 /** A named pipe stands for a file on a dead mount, since opening it blocks until somebody writes to it. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -81,7 +80,6 @@ class GuardedStoreTest {
 
     /** A few minutes of a hang leave as many calls behind. */
     @Test
-    @KnownIssue(symptom = "the new mount.*does not answer")
     void aNewMountIsTriedAtOnceAfterALongHang() throws Exception {
         Path pipe = pipe("dead");
         ObjectStore store = impatient();
@@ -95,6 +93,66 @@ class GuardedStoreTest {
         } finally {
             Files.write(pipe, new byte[0]);
         }
+    }
+
+    @Test
+    void aFileThatHangsKeepsFewThreadsAndIsReadOnceItIsReplaced() throws Exception {
+        Path pipe = pipe("dead");
+        Path kept = Files.createLink(root.resolve("kept"), pipe);
+        ObjectStore store = impatient();
+        store.create("origin", new byte[]{7});
+        var threads = new ThreadGroup("callers");
+        try {
+            for (int round = 0; round < 3; round++) {
+                try (var callers = Executors.newThreadPerTaskExecutor(Thread.ofPlatform().group(threads).factory())) {
+                    for (int i = 0; i < 40; i++)
+                        callers.submit(() -> store.read("dead"));
+                }
+                assertThat(store.read("origin")).containsExactly(7);
+            }
+            awaitAtMost(64, threads);
+            assertThat(threads.activeCount()).as("threads that are left behind").isBetween(1, 64);
+
+            Files.move(Files.write(root.resolve("standby"), new byte[]{8}), pipe, StandardCopyOption.ATOMIC_MOVE);
+
+            assertThat(store.read("dead")).containsExactly(8);
+            assertThat(store.create("log/1", new byte[]{9})).isTrue();
+            assertThat(store.create("log/2", new byte[]{9})).isTrue();
+            store.delete("log/1");
+            assertThat(store.list("log/")).extracting(ObjectStore.Listed::name).containsExactly("2");
+        } finally {
+            Files.write(kept, new byte[0]);
+        }
+    }
+
+    /** A probe does not open the file that an upload reads, so it cannot foresee this hang. */
+    @Test
+    void writesThatHangUnforeseenLeaveThreadsForListings() throws Exception {
+        Path source = pipe("source");
+        ObjectStore store = impatient();
+        var threads = new ThreadGroup("callers");
+        try {
+            for (int round = 0; round < 2; round++) {
+                try (var callers = Executors.newThreadPerTaskExecutor(Thread.ofPlatform().group(threads).factory())) {
+                    for (int i = 0; i < 200; i++) {
+                        callers.submit(() -> {
+                            store.upload("log/1", source);
+                            return true;
+                        });
+                    }
+                }
+                assertThat(store.list("claims/")).isEmpty();
+            }
+            assertThat(threads.activeCount()).as("threads that are left behind").isLessThan(270);
+        } finally {
+            Files.write(source, new byte[0]);
+            awaitAtMost(0, threads);
+        }
+    }
+
+    private static void awaitAtMost(int count, ThreadGroup threads) throws InterruptedException {
+        for (int waits = 0; waits < 100 && threads.activeCount() > count; waits++)
+            Thread.sleep(100);
     }
 
     private ObjectStore impatient() {

@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.server.archive.ClusterArchive;
+import org.payledger.server.archive.Fence;
 import org.payledger.server.archive.RestorePoint;
 import org.payledger.server.archive.TakeOver;
 import org.payledger.server.archive.TakeOver.Place;
@@ -195,7 +196,7 @@ final class Predecessors implements AutoCloseable {
 
     private static void waitOutUploads() throws IOException {
         try {
-            Thread.sleep(Archiving.DEFAULT.chunkEvery().multipliedBy(3).dividedBy(2));
+            Thread.sleep(Fence.periodFor(Archiving.DEFAULT.chunkEvery()));
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException();

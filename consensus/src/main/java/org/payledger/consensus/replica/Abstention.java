@@ -11,11 +11,14 @@ import org.payledger.consensus.core.Raft;
 
 /**
  * Keeps a replica out of every majority while its {@link Arbiter} knows that its lineage has been replaced, so that it helps no peer
- * which cannot know that. A replica that has been away abstains until the arbiter has tried to read its record again.
+ * which cannot know that. A replica that has been away abstains until the arbiter has tried to read its record again. One that
+ * is stopped while its group serves disputes the claim.
  */
 final class Abstention {
     /** An ordinary election is over long before this, and no other history can begin to serve within it. */
     private static final long ABSENCE_NANOS = TimeUnit.SECONDS.toNanos(4);
+    /** Longer than a node goes between two readings of the claims, and shorter than the silence that a claimant waits for. */
+    private static final long SERVING_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private final Site site;
     private final Raft raft;
@@ -27,12 +30,17 @@ final class Abstention {
     private long ledAt;
     private boolean reading;
     private boolean wantsEnd;
+    private long commit;
+    /** By the loop's clock, which unlike the replica's counts a pause. */
+    private long servingUntilNanos;
 
     Abstention(Site site, Raft raft, Arbiter.History history, Executor run) {
         this.site = site;
         this.raft = raft;
         this.history = history;
         this.run = run;
+        commit = raft.log().commit();
+        servingUntilNanos = site.loop().nanoTime();
     }
 
     @Nullable
@@ -63,6 +71,13 @@ final class Abstention {
         decide();
     }
 
+    /** Call it after the protocol has had any input. */
+    void noteCommit() {
+        if (raft.log().commit() == commit) return;
+        commit = raft.log().commit();
+        servingUntilNanos = site.loop().nanoTime() + SERVING_NANOS;
+    }
+
     private void comeBack() {
         if (reading) return;
         generation = site.witness().generation();
@@ -84,7 +99,11 @@ final class Abstention {
     }
 
     private void decide() {
-        objection = site.roster().arbiter().objectionToCounting(site.group(), history).orElse(null);
+        Arbiter arbiter = site.roster().arbiter();
+        boolean counted = objection == null;
+        objection = arbiter.objectionToCounting(site.group(), history).orElse(null);
+        if (counted && objection != null && site.loop().nanoTime() - servingUntilNanos < 0)
+            arbiter.dispute(site.group(), history);
         if (objection != null) raft.suspend();
         raft.abstain(reading || objection != null);
     }

@@ -119,6 +119,7 @@ final class Run<A> {
             boolean wasSure = raft.trust() == Trust.SURE;
             input.run();
             if (wasSure && raft.trust() != Trust.SURE) site.witness().revoke();
+            abstention.noteCommit();
             noteRole();
             deferWork();
         });

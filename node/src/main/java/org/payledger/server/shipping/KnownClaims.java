@@ -14,15 +14,21 @@ import org.payledger.server.archive.Claims;
 final class KnownClaims {
     private final Map<String, Long> seenNanos = new HashMap<>();
     private final Set<String> held = new HashSet<>();
+    private volatile Claims listed = Claims.NONE;
     private volatile Claims current = Claims.NONE;
 
     Claims current() {
         return current;
     }
 
-    void learn(Claims listed, long beganNanos, long endedNanos) {
+    /** Those that a later listing could show to be deleted. */
+    Claims listed() {
+        return listed;
+    }
+
+    void learn(Claims listing, long beganNanos, long endedNanos) {
         seenNanos.values().removeIf(seen -> seen - beganNanos < 0);
-        listed.names().forEach(name -> seenNanos.put(name, endedNanos));
+        listing.names().forEach(name -> seenNanos.put(name, endedNanos));
         publish();
     }
 
@@ -32,6 +38,7 @@ final class KnownClaims {
     }
 
     private void publish() {
-        current = new Claims(Set.copyOf(seenNanos.keySet())).and(new Claims(held));
+        listed = new Claims(Set.copyOf(seenNanos.keySet()));
+        current = listed.and(new Claims(held));
     }
 }

@@ -25,7 +25,6 @@ final class OrderClaim {
 
     private final Loop loop;
     private final int shard;
-    /** Every leader that reaches the archive reads the claims within this time. */
     private final long noticeNanos;
     private final Consumer<String> withdrawn;
     private volatile History history;
@@ -38,7 +37,7 @@ final class OrderClaim {
         this.loop = loop;
         this.shard = shard;
         history = next;
-        noticeNanos = chunkEvery.toNanos() * 5 / 4;
+        noticeNanos = Fence.periodFor(chunkEvery).toNanos();
     }
 
     long lineageId() {
@@ -78,6 +77,8 @@ final class OrderClaim {
     private String sentenceOf(Fence.Objection objection) {
         return switch (objection.sign()) {
             case UPLOAD -> Silence.refusal(shard);
+            case DISPUTE -> "Nodes that were taken for gone were serving shard " + shard + " when they read the order's"
+                    + " claim. Repair the network, or stop those nodes and give the command again";
             case FORCED_QUORUM -> "The archive of shard " + shard + " has just been claimed by another order. Give the"
                     + " command again if the shard still has no leader";
             case TAKEOVER -> "The archive of shard " + shard + " shows that "

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.runtime.Loop;
 import org.payledger.server.archive.ClusterArchive;
 import org.payledger.server.archive.Extent;
+import org.payledger.server.archive.Fence;
 import org.payledger.server.archive.ShardArchive;
 import org.payledger.server.cluster.Chore;
 
@@ -30,7 +31,7 @@ final class Silence {
 
     Silence(Loop loop, Duration chunkEvery) {
         this.loop = loop;
-        periodNanos = chunkEvery.toNanos() * 3 / 2;
+        periodNanos = Fence.periodFor(chunkEvery).toNanos();
     }
 
     /** A sentence for the operator, with no full stop. */

@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.server.archive.Claims;
 import org.payledger.server.archive.TakeOver;
 import org.payledger.server.objects.Location;
+import org.payledger.server.shipping.Waiver;
 
 /** A cluster that a restore has claimed serves no more. */
 final class TakenOverTest extends ArchivedShard {
@@ -66,6 +67,20 @@ final class TakenOverTest extends ArchivedShard {
         script.start(0, 1, 2);
 
         assertNeverLed();
+    }
+
+    @Test
+    void aClaimThatHasBeenReadOutlastsTheUnmountingOfTheArchive() throws IOException {
+        Claims.make(stored, Claims.ofTakeOver("new"));
+        script.runFor(6);
+
+        archive.store.objects.clear();
+        script.runFor(10);
+        for (NodeProcess node : cluster.running())
+            new Waiver(NodeProcess.directoryOn(node.machine.disk())).give(node.machine.wallMicros());
+
+        assertNeverLed();
+        assertThat(problems()).contains("a restore has put the cluster new");
     }
 
     @Test
