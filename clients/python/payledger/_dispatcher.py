@@ -137,7 +137,7 @@ class Dispatcher:
         if self._leaders or self._to_gateways:
             target = call.target()
             gateway = self._to_gateways.get(self._gateways.by_target.get(target, ""))
-            if gateway and _is_fit(gateway, call):
+            if gateway and not gateway.is_far and _is_fit(gateway, call):
                 return gateway
             for slots, shard, leader in self._leaders:
                 if (target in slots or target == shard) and _is_fit(leader, call):
@@ -148,14 +148,15 @@ class Dispatcher:
         if not fit:
             return min(self._links.current, key=lambda link: (
                 link.url in call.rejected_by, link.rest_until > monotonic(), not link.is_well,
-                link is call.failed_on, self._random.random()))
+                link.is_well and link.is_far, link is call.failed_on, self._random.random()))
         idlest = min(fit, key=lambda link: link.load)
         self._rest_of_run = [idlest] * min(_CALLS_IN_RUN, 1 + idlest.load // 4)
         return self._rest_of_run.pop()
 
     def _review(self) -> None:
         self._rest_of_run = []
-        self._in_use = [link for link in self._links.current if link.is_well][:_MOST_NODES_IN_USE]
+        well = [link for link in self._links.current if link.is_well]
+        self._in_use = ([link for link in well if not link.is_far] or well)[:_MOST_NODES_IN_USE]
         # Where few nodes lead, those are the busiest, and calls are spread instead.
         most_lead = 4 * sum(1 for link in self._in_use if link.leads) >= 3 * len(self._in_use)
         self._leaders = [(slots, SLOTS + shard, link)
@@ -207,7 +208,7 @@ class Dispatcher:
                 for call in link.surrender(self._spend_resend):
                     call.copies += 1
                     self._send(call)
-            elif all(other is link for other in self._in_use):
+            elif all(other is link or not other.is_well for other in self._links.current):
                 link.bypass(self._spend_resend)
 
 

@@ -58,6 +58,8 @@ class Link:
         self.routes: object = None
         # When its `Retry-After` ends.
         self.rest_until = 0.0
+        # Whether it says that it is outside the leading region.
+        self.is_far = False
         self._owner = owner
         self._attempt_ticks = math.ceil(attempt_timeout * TICKS_IN_SECOND)
         self._silence_ticks = max(_LEAST_SILENCE_TICKS, self._attempt_ticks // _SILENCES_IN_ATTEMPT)
@@ -108,7 +110,7 @@ class Link:
             self._send(self._open(lasting=False), calls)
         self._unsent += self._detours
         self._detours.clear()
-        if not self.is_well:
+        if not self.is_well or self.is_far:
             self.probe()
         self._flush_soon()
 
@@ -174,6 +176,7 @@ class Link:
         self.leads = leads
         self.routes = routes
         self._slow = isinstance(routes, dict) and routes.get("slow") is True
+        self.is_far = isinstance(routes, dict) and routes.get("far") is True
         self._owner.heard(self, routes)
         self._recover()
         if not self._unanswered:

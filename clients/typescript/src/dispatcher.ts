@@ -16,6 +16,8 @@ const RATE_FOR_GATEWAY = 500;
 const LOAD_FOR_GATEWAY = 768;
 const STEADY_MS = 5000;
 const MOST_REJECTIONS = 3;
+/** The drawback of a node outside the leading region. */
+const FAR = 2;
 const FIRST_BACKOFF_MS = 20;
 const LONGEST_BACKOFF_MS = 1000;
 /** For this long after its last call, a client still opens connections and looks names up. */
@@ -133,7 +135,7 @@ export class Dispatcher implements LinkOwner {
     const target = this.#toLeaders ? targetOf(call) : undefined;
     let best: Link | undefined;
     for (const link of this.#inUse) {
-      if (drawback(link, call) > 0) continue;
+      if (drawback(link, call) > (link.isFar ? FAR : 0)) continue;
       const leads = target !== undefined && covers(link.leads, target);
       if (leads || !best || link.load < best.load) best = link;
       if (leads) break;
@@ -141,14 +143,16 @@ export class Dispatcher implements LinkOwner {
     best ??= this.#links.current
       .map((link) => ({
         link,
-        cost: drawback(link, call) + (link.restUntilMs > performance.now() ? 4 : 0) + Math.random(),
+        cost: drawback(link, call) + (link.restUntilMs > performance.now() ? 8 : 0) + Math.random(),
       }))
       .reduce((one, other) => (one.cost < other.cost ? one : other)).link;
     return best;
   }
 
   #review(): void {
-    this.#inUse = this.#links.current.filter((link) => link.isWell).slice(0, MOST_NODES_IN_USE);
+    const well = this.#links.current.filter((link) => link.isWell);
+    const near = well.filter((link) => !link.isFar);
+    this.#inUse = (near.length > 0 ? near : well).slice(0, MOST_NODES_IN_USE);
     this.#toLeaders = 4 * this.#inUse.filter((link) => link.leads.length > 0).length >= 3 * this.#inUse.length;
   }
 
@@ -182,7 +186,8 @@ export class Dispatcher implements LinkOwner {
       this.#send(call);
     }
     for (const link of this.#links.all) {
-      if (this.#inUse.every((other) => other === link)) link.bypass(() => this.#spendResend());
+      const isAlone = this.#links.current.every((other) => other === link || !other.isWell);
+      if (isAlone) link.bypass(() => this.#spendResend());
       if (link.isWell || this.#inUse.length === 0) continue;
       for (const call of link.surrender(() => this.#spendResend())) {
         call.copies++;
@@ -201,7 +206,8 @@ function targetOf({ request: { target } }: Call): number {
   return typeof target === 'string' ? keyTarget(target) : target;
 }
 
-/** How much speaks against a node for a call. Each reason outweighs all lesser ones together, and a rest counts 4. */
+/** How much speaks against a node for a call. Each reason outweighs all lesser ones together, and a rest counts 8. */
 function drawback(link: Link, call: Call): number {
-  return (call.rejectedBy?.has(link.url) ? 8 : 0) + (link.isWell ? 0 : 2) + (link === call.failedOn ? 1 : 0);
+  const standing = link.isWell ? (link.isFar ? FAR : 0) : 4;
+  return (call.rejectedBy?.has(link.url) ? 16 : 0) + standing + (link === call.failedOn ? 1 : 0);
 }

@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.function.ToLongBiFunction;
 import org.jspecify.annotations.Nullable;
 import org.payledger.net.Connection;
 import org.payledger.net.Message;
@@ -41,6 +42,7 @@ public final class SimulatedNetwork {
     private final Set<End> open = new LinkedHashSet<>();
     private final Map<Integer, Long> writes = new HashMap<>();
     private Predicate<Message> lost = _ -> false;
+    private ToLongBiFunction<Integer, Integer> distanceNanos = (_, _) -> 0;
     private boolean steady;
     private long delayNanos = MILLISECONDS.toNanos(1) / 2;
 
@@ -82,6 +84,11 @@ public final class SimulatedNetwork {
         steady = true;
     }
 
+    /** Adds a fixed time to every write from one machine to another, as the way between two regions does. */
+    public void setDistances(ToLongBiFunction<Integer, Integer> oneWayNanos) {
+        distanceNanos = oneWayNanos;
+    }
+
     /** Resets every connection of a machine, and loses what is on the way. */
     public void reset(int machine) {
         for (End end : List.copyOf(open)) {
@@ -106,7 +113,7 @@ public final class SimulatedNetwork {
             @Override
             public CompletableFuture<Connection> dial(int loop, int node, boolean bulk) {
                 var result = new CompletableFuture<Connection>();
-                scheduler.after(3 * delay(), () -> connect(process, loop, node, bulk, result));
+                scheduler.after(3 * delay(process.machine().number(), node), () -> connect(process, loop, node, bulk, result));
                 return result;
             }
 
@@ -146,8 +153,9 @@ public final class SimulatedNetwork {
         ours.other.loop.execute(() -> listener.mesh().accept(theirLoop, bulk, ours.other));
     }
 
-    private long delay() {
-        return steady ? delayNanos : Scheduler.around(delayNanos, scheduler.random());
+    private long delay(int from, int to) {
+        return distanceNanos.applyAsLong(from, to)
+                + (steady ? delayNanos : Scheduler.around(delayNanos, scheduler.random()));
     }
 
     /** One end of a connection, with what it has written that has yet to arrive. */
@@ -245,7 +253,7 @@ public final class SimulatedNetwork {
         }
 
         private void transmit(Runnable arrival) {
-            long delay = delay();
+            long delay = delay(machine(), other.machine());
             if (onTheWay.isEmpty()) scheduler.after(delay, this::arrive);
             onTheWay.add(new Segment(scheduler.nowNanos() + delay, arrival));
         }

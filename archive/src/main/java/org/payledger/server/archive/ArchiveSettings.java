@@ -65,6 +65,10 @@ public record ArchiveSettings(String location, int restoreDays, @Nullable Intege
                 sinceMicros, former);
     }
 
+    public ArchiveSettings evictingNothing() {
+        return new ArchiveSettings(location, restoreDays, FOR_EVER, identity, hasHistory, sinceMicros, former);
+    }
+
     public ArchiveSettings withHistory() {
         return new ArchiveSettings(location, restoreDays, hotDays, identity, true, sinceMicros, former);
     }

@@ -26,6 +26,7 @@ final class Nodes {
     /** What a node itself asks for. A gateway's longer wait has ended early if its URL serves again. */
     private static final long REST_WHILE_SERVING_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    private static final long FAR = 1L << (Integer.SIZE - 1);
     private static final long UNWELL = 1L << Integer.SIZE;
     private static final long RESTING = 2 * UNWELL;
     private static final long AVOIDED = 4 * UNWELL;
@@ -49,6 +50,8 @@ final class Nodes {
     private final long silenceNanos;
     /** Those and the gateways, which get only streams. */
     private List<URI> probed;
+    /** Those whose streams say that they are outside the leading region. */
+    private List<URI> far = List.of();
     private boolean warm;
     private int next;
     /** The node that last said yes, or -1. */
@@ -128,6 +131,10 @@ final class Nodes {
         }
         probed = new ArrayList<>(urls);
         probed.addAll(gateways);
+    }
+
+    synchronized void setFar(List<URI> nodes) {
+        far = nodes;
     }
 
     synchronized boolean isWell(URI url) {
@@ -210,7 +217,7 @@ final class Nodes {
 
     private long load(int index, Set<URI> avoided) {
         State state = state(urls.get(index));
-        return state.attempts + (state.failed || isSilent(state) ? UNWELL : 0) + (isResting(state) ? RESTING : 0)
+        return state.attempts + (far.contains(urls.get(index)) ? FAR : 0) + (state.failed || isSilent(state) ? UNWELL : 0) + (isResting(state) ? RESTING : 0)
                 + (avoided.contains(urls.get(index)) ? AVOIDED : 0);
     }
 

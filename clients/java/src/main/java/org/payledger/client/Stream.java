@@ -76,6 +76,7 @@ final class Stream {
     private volatile boolean unavailable;
     private volatile boolean saidUnavailable;
     private volatile boolean slow;
+    private volatile boolean far;
     private volatile JsonNode routes = MissingNode.getInstance();
 
     /**
@@ -132,6 +133,11 @@ final class Stream {
     /** Whether it has had calls for a while, and has answered none since but with 503. A node that calls itself slow is no better. */
     boolean isSilent() {
         return silent || slow;
+    }
+
+    /** Whether its node says that it is outside the leading region. */
+    boolean isFar() {
+        return far;
     }
 
     /** How long ago it was made, last answered, or was given a call while it had none. */
@@ -233,13 +239,30 @@ final class Stream {
                     writing.unlock();
                 }
             } else {
+                if (far) askRoutesIfDue();
                 writerIsIdle = true;
                 if (!attempts.hasUnwritten() && !isClosed()) {
-                    LockSupport.parkNanos(
-                            load() >= BUSY_LOAD || absence.get() != null ? LONGEST_CALLBACKS_NANOS : Long.MAX_VALUE);
+                    LockSupport.parkNanos(load() >= BUSY_LOAD || absence.get() != null
+                            ? LONGEST_CALLBACKS_NANOS
+                            : far ? ROUTES_INTERVAL_NANOS : Long.MAX_VALUE);
                 }
                 writerIsIdle = false;
             }
+        }
+    }
+
+    /** A far node gets no calls with which to ask, and its region may have begun to lead. */
+    private void askRoutesIfDue() {
+        writing.lock();
+        try {
+            if (System.nanoTime() - routesNanos < ROUTES_INTERVAL_NANOS) return;
+            routesNanos = System.nanoTime();
+            socket.beginChunk().ascii(ROUTES);
+            socket.endChunk();
+        } catch (IOException | RuntimeException e) {
+            breakOff(e);
+        } finally {
+            writing.unlock();
         }
     }
 
@@ -365,6 +388,8 @@ final class Stream {
         // An answer that has none, such as a 429, says nothing against the last.
         if (newRoutes != null && newRoutes.has("slots")) routes = newRoutes;
         slow = routes.path("slow").booleanValue(false);
+        far = routes.path("far").booleanValue(false);
+        if (far) LockSupport.unpark(writer);
         if (opened) return;
         opened = true;
         transport.execute(whenChanged);

@@ -21,6 +21,8 @@ import tools.jackson.databind.JsonNode;
  * <p>A client that can fill packets for all the cluster's {@link Gateways} keeps a stream to each, and sends a call to its own.
  * One that can fill only some keeps to those, since any other node would pass its calls to a gateway.
  * It stops if they fall behind, so that all nodes share the work.
+ *
+ * <p>Streams to nodes outside the leading region stay open, and get calls only while no other is well.
  */
 final class Streams {
     private static final Duration TICK = Duration.ofMillis(25);
@@ -55,8 +57,11 @@ final class Streams {
     private static final long LONGEST_REST_NANOS = TimeUnit.MINUTES.toNanos(5);
 
     private static final long FAILED_LAST = 1L << Integer.SIZE;
-    private static final long SILENT = 2 * FAILED_LAST;
-    private static final long REJECTED = 4 * FAILED_LAST;
+    private static final long FAR = 2 * FAILED_LAST;
+    private static final long SILENT = 4 * FAILED_LAST;
+    private static final long REJECTED = 8 * FAILED_LAST;
+    /** The streams to far nodes that are kept ready for the loss of the leading region. */
+    private static final int STANDBYS = 2;
 
     /** The place of one stream. */
     private static final class Lane {
@@ -153,7 +158,7 @@ final class Streams {
 
     private static long penalty(Stream stream, Errand errand) {
         if (stream.isClosed() || errand.call.rejectedBy().contains(stream.node)) return REJECTED;
-        return (stream.isSilent() ? SILENT : 0)
+        return (stream.isSilent() ? SILENT : 0) + (stream.isFar() ? FAR : 0)
                 + (stream.node.equals(errand.lastNode()) ? FAILED_LAST : 0);
     }
 
@@ -206,7 +211,7 @@ final class Streams {
         tickNanos = nowNanos;
         int load = 0;
         // One URL may be a load balancer's, with many nodes behind it.
-        int nodes = urls;
+        int nodes = streams.stream().anyMatch(Streams::knowsRegions) ? 1 : urls;
         int threads = 0;
         for (Stream stream : streams) {
             if (!stream.isSilent()) load += stream.load();
@@ -271,7 +276,9 @@ final class Streams {
         boolean relieved = 2 * toGateways.size() > inUse.urls().size();
         List<Stream> open = arrangeGiven((int) Math.min(relieved ? FEWEST : MOST, Math.ceil(demand)));
         List<JsonNode> led = open.stream().map(stream -> stream.routes().path("slots")).toList();
-        boolean mostLead = 4 * led.stream().filter(slots -> !slots.isEmpty()).count() >= 3L * open.size();
+        List<URI> far = open.stream().filter(Stream::isFar).map(stream -> stream.node).toList();
+        transport.nodes().setFar(far);
+        boolean mostLead = 4 * led.stream().filter(slots -> !slots.isEmpty()).count() >= 3L * (open.size() - far.size());
         if (!mostLead || !toGateways.isEmpty()) led = List.of();
         open.addAll(toGateways);
         boolean first = destinations.streams().isEmpty() && !open.isEmpty();
@@ -295,23 +302,40 @@ final class Streams {
         return open;
     }
 
-    /** Returns the open streams to given URLs. A silent one does not count, so that another takes its place, up to twice as many. */
+    /**
+     * Returns the open streams to given URLs. A silent one does not count, so that another takes its place, up to twice as many.
+     * Nor does a far one, and a far node has no second stream.
+     */
     private List<Stream> arrangeGiven(int wanted) {
         int well = 0;
         int kept = 0;
         List<Stream> open = new ArrayList<>();
-        // A second stream to a node is no stand-in for one to a node that is down.
-        int reach = Math.max(wanted, urls);
+        int passed = 0;
+        int far = 0;
+        int standbys = streams().stream().anyMatch(Streams::knowsRegions) ? STANDBYS : 0;
         for (int i = 0; i < lanes.size(); i++) {
             Lane lane = lanes.get(i);
-            boolean keep = i < reach && well < wanted && kept < 2 * wanted;
+            Stream first = lanes.get(i % urls).stream;
+            boolean isFar = urls > 1 && first != null && first.isFar();
+            if (!isFar) passed++;
+            // A second stream to a node is no stand-in for one to a node that is down.
+            boolean inReach = i < urls || (!isFar && passed <= wanted);
+            boolean keep = inReach && ((well < wanted && kept < 2 * wanted) || (i < urls && far < standbys));
             Stream stream = tend(lane, keep);
             if (stream == null || !keep || (lane.doubted && !stream.hasOpened())) continue;
-            kept++;
-            if (!stream.isSilent()) well++;
             if (stream.hasOpened()) open.add(stream);
+            if (stream.isFar()) {
+                far++;
+            } else {
+                kept++;
+                if (!stream.isSilent()) well++;
+            }
         }
         return open;
+    }
+
+    private static boolean knowsRegions(Stream stream) {
+        return stream.routes().has("far");
     }
 
     private @Nullable Stream tend(Lane lane, boolean keep) {

@@ -28,6 +28,7 @@ import org.payledger.tools.cluster.ClusterDirectory;
 import org.payledger.tools.cluster.InitCommand;
 import org.payledger.tools.cluster.JvmOptions;
 import org.payledger.tools.cluster.LedgerOptions;
+import org.payledger.tools.cluster.RegionOptions;
 import org.payledger.tools.cluster.Site;
 import org.payledger.tools.cluster.SiteOptions;
 import picocli.CommandLine.Command;
@@ -80,6 +81,9 @@ public final class RestoreCommand implements Callable<Integer> {
     private SiteOptions nodes;
 
     @Mixin
+    private RegionOptions regions;
+
+    @Mixin
     private ArchiveOptions archive;
 
     @Override
@@ -95,8 +99,8 @@ public final class RestoreCommand implements Callable<Integer> {
         RestorePoint point = found.point();
         if (settings != null) settings = archive.inheriting(settings, point.days());
         if (takesOver && settings != null) settings = settings.withIdentity(new SecureRandom().nextLong());
-        ClusterMap fresh = ClusterMap.empty(LedgerOptions.replicas(replicas, sites.size()), point.rules(),
-                point.genesis(), point.slots()).withArchive(settings);
+        ClusterMap fresh = regions.applyTo(ClusterMap.empty(LedgerOptions.replicas(replicas, sites.size()),
+                point.rules(), point.genesis(), point.slots()).withArchive(settings), sites);
         ClusterMap empty = takesOver && !ClusterMap.isCopy(point.history()) ? fresh : fresh.asCopy();
         var directory = new ClusterDirectory(dir);
         if (!takesOver) return write(found, directory, empty, sites);

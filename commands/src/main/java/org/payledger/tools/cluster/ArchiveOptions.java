@@ -30,7 +30,7 @@ public final class ArchiveOptions {
     private @Nullable Integer days;
 
     @Option(names = "--hot-days", paramLabel = "N", description = HOT
-            + " Default: a restored ledger's own, or else 40 with a bucket, and otherwise forever")
+            + " Default: a restored ledger's own, or else 40 with a bucket and no regions, and otherwise forever")
     private @Nullable String hot;
 
     /** Null for no archive. */

@@ -22,6 +22,7 @@ import org.payledger.server.api.ResendingRoutes;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Maps;
 import org.payledger.server.cluster.Member;
+import org.payledger.server.cluster.Placement;
 import org.payledger.server.config.NodeConfig;
 import org.payledger.server.config.NodeDirectory;
 import org.payledger.server.shipping.ArchiveRoutes;
@@ -33,6 +34,7 @@ import org.payledger.tools.cli.CommandFailure;
 import org.payledger.tools.cli.Housekeeping;
 import org.payledger.tools.cli.MapAnswers;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -41,7 +43,7 @@ import picocli.CommandLine.Spec;
 import tools.jackson.databind.JsonNode;
 
 /** {@code payledger cluster}. The cluster carries each change out by itself, so a waiting command may be interrupted. */
-@Command(name = "cluster", subcommands = CanStopCommand.class, description = "Add, drain and replace nodes, add shards, set the archive, and finalize upgrades.")
+@Command(name = "cluster", subcommands = CanStopCommand.class, description = "Add, drain and replace nodes, add shards, list regions, set the archive, and finalize upgrades.")
 public final class ClusterCommand {
     private static final long POLL_MILLIS = 250;
     private static final int POLLS_PER_LINE = 20;
@@ -107,12 +109,64 @@ public final class ClusterCommand {
     }
 
     @Command(name = "drain", description = "Move a node's replicas to other nodes, and remove it from the cluster.")
-    void drain(@Mixin ClusterOptions cluster, @Parameters(paramLabel = "NODE", description = "Its number.") int node)
+    void drain(@Mixin ClusterOptions cluster,
+            @Option(names = "--zone", paramLabel = "ZONE", description = "Drain every node of a zone, in place of one node.") @Nullable String zone,
+            @Parameters(arity = "0..1", paramLabel = "NODE", description = "Its number.") @Nullable Integer node)
             throws IOException, InterruptedException {
+        if (node != null && zone == null) drainNode(cluster, node);
+        else if (node == null && zone != null && !zone.isEmpty()) drainZone(cluster, zone);
+        else
+            throw new CommandFailure("give either a node's number or --zone ZONE", ExitCode.USAGE);
+    }
+
+    private void drainZone(ClusterOptions cluster, String zone) throws IOException, InterruptedException {
+        LedgerClient client = cluster.client();
+        String path = "/v1/cluster/zones/" + URLEncoder.encode(zone, StandardCharsets.UTF_8).replace("+", "%20");
+        List<Integer> nodes = record(cluster, client.delete(path, "members")).members().stream()
+                .filter(member -> member.zone().equals(zone)).map(Member::id).toList();
+        await(cluster, client, map -> nodes.stream().allMatch(id -> map.member(id).state() == Member.State.REMOVED));
+        say("The nodes " + nodes + " hold nothing and have been removed. Stop them, and delete their directories.");
+    }
+
+    private void drainNode(ClusterOptions cluster, int node) throws IOException, InterruptedException {
         LedgerClient client = cluster.client();
         record(cluster, client.delete("/v1/cluster/nodes/" + node, "members"));
         await(cluster, client, map -> map.member(node).state() == Member.State.REMOVED);
         say("Node " + node + " holds nothing and has been removed. Stop it, and delete its directory.");
+    }
+
+    @Command(name = "regions", description = {
+            "List the regions, and wait until the replicas and the lead have moved.",
+            "Another order switches the leading region. Another zone, whose nodes have started, takes a region's place."})
+    void regions(@Mixin ClusterOptions cluster,
+            @Parameters(paramLabel = "A,B,C", description = RegionOptions.HELP
+                    + " With `none`, replicas and leaders are spread over all zones.") String regions)
+            throws IOException, InterruptedException {
+        List<String> order = RegionOptions.parse(regions);
+        LedgerClient client = cluster.client();
+        record(cluster, client.post("/v1/cluster/regions", Map.of("regions", order), "members"));
+        await(cluster, client, map -> map.placements().stream().allMatch(Placement::isSettled));
+        JsonNode status = statusOf(client);
+        for (int poll = 1; !order.isEmpty() && isLeadMoving(status); poll++) {
+            if (poll % POLLS_PER_LINE == 0) sayWaiting("the lead is moving to " + order.getFirst(), status);
+            Thread.sleep(POLL_MILLIS);
+            status = statusOf(client);
+        }
+        if (order.isEmpty()) say("The cluster lists no regions.");
+        for (JsonNode region : status.path("regions")) {
+            say("The region " + region.path("name").asString() + " leads " + region.path("shards_led").asInt()
+                    + " shards. If it is lost now, " + RegionOptions.describeLoss(region) + ".");
+        }
+        status.path("problems").forEach(problem -> say("Problem: " + problem.asString()));
+    }
+
+    /** A node that is down is not waited for, and a shard that has no leader is changing hands. */
+    private static boolean isLeadMoving(JsonNode status) {
+        Set<JsonNode> down = nodesThatAre("down", status);
+        return status.path("shards").valueStream().anyMatch(shard -> {
+            JsonNode first = shard.path("goal").path(0);
+            return !down.contains(first) && !first.equals(shard.path("leader"));
+        });
     }
 
     @Command(name = "shards", description = "Raise the number of shards, and move slots to the new ones.")

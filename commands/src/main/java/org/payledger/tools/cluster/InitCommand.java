@@ -32,6 +32,9 @@ public final class InitCommand implements Callable<Integer> {
     private LedgerOptions ledger;
 
     @Mixin
+    private RegionOptions regions;
+
+    @Mixin
     private DemandOptions demand;
 
     @Override
@@ -41,7 +44,7 @@ public final class InitCommand implements Callable<Integer> {
         if (demand.isStated() && ledger.statesShards())
             throw new CommandFailure("give --shards, or --rate and --keys from which it follows, not both");
         int shards = demand.shards(sites.size());
-        ClusterMap empty = ledger.newMap(sites.size(), shards);
+        ClusterMap empty = regions.applyTo(ledger.newMap(sites.size(), shards), sites);
         ledger.archive().requireChoiceFor(sites);
         ClusterMap map = directory.found(empty, sites, nodes.security(),
                 JvmOptions.forSites(sites), null);
@@ -62,6 +65,10 @@ public final class InitCommand implements Callable<Integer> {
             out.printf("%d of the nodes hold them. The others take callers, and are spares.%n", held.getCount());
         if (held.getMax() > 1)
             out.printf("A node holds up to %d replicas, each of which can use a core.%n", held.getMax());
+        if (map.regions() != null) {
+            out.println("Each shard has a replica in each of the regions " + String.join(", ", map.regions().order())
+                    + ". The first that is up leads.");
+        }
         for (Member member : map.members())
             out.printf("  %s  %s%n", directory.root().resolve("node-" + member.id()), member.url());
         out.println(map.member(0).peer().isLoopback()

@@ -68,6 +68,7 @@ public final class StatusCommand implements Callable<Integer> {
                                 nodes(shard.path("replicas")),
                                 nodes(shard.path("caught_up")), nodes(shard.path("goal"))))
                         .toList());
+        if (!status.path("regions").isEmpty()) printRegions(status.path("regions"));
         JsonNode traffic = status.path("traffic");
         JsonNode exceptions = status.path("open_exceptions");
         double p99 = traffic.path("p99_ms").asDouble();
@@ -83,6 +84,20 @@ public final class StatusCommand implements Callable<Integer> {
         status.path("to_do").forEach(step -> output.out().println("To do: " + step.asString()));
         if (!status.path("settled").asBoolean()) output.out().println("The cluster is changing shape.");
         status.path("problems").forEach(problem -> output.out().println("Problem: " + problem.asString()));
+    }
+
+    private void printRegions(JsonNode regions) {
+        output.out().println();
+        output.table(List.of("region", "role", "nodes up", "leads", "if it is lost now"), regions.valueStream()
+                .map(region -> List.of(region.path("name"), roleOf(region),
+                        region.path("nodes_up") + " of " + region.path("nodes"), region.path("shards_led"),
+                        RegionOptions.describeLoss(region)))
+                .toList());
+    }
+
+    private static String roleOf(JsonNode region) {
+        if (!region.path("listed").asBoolean()) return "leaving";
+        return region.path("leading").asBoolean() ? "leading" : "following";
     }
 
     private static Object range(JsonNode versions) {

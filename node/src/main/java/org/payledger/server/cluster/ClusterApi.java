@@ -29,6 +29,7 @@ import org.payledger.server.routing.BackgroundGateway;
 public final class ClusterApi {
     private static final long EXCEPTIONS_WAIT_MILLIS = 1_000;
     private static final int MAX_ZONE_LENGTH = 64;
+    private static final int MAX_REGIONS = 5;
 
     private final ClusterContext node;
     private final Census census;
@@ -57,6 +58,14 @@ public final class ClusterApi {
         });
         routes.post("/v1/cluster/nodes", Permission.ADMIN, this::add);
         routes.delete("/v1/cluster/nodes/{id}", Permission.ADMIN, this::drain);
+        routes.delete("/v1/cluster/zones/{zone}", Permission.ADMIN, this::drainZone);
+        routes.post("/v1/cluster/regions", Permission.ADMIN, request -> {
+            Fields body = request.fields("regions");
+            List<String> order = body.strings("regions");
+            if (order.size() > MAX_REGIONS || order.stream().anyMatch(zone -> zone.length() > MAX_ZONE_LENGTH))
+                throw body.invalid("regions", "must be the names of 3 or 5 zones, or be empty");
+            return changeIfRoom(Act.by(request.actor(), "cluster.set_regions", order.isEmpty() ? "none" : String.join(",", order)), map -> map.withRegions(order));
+        });
         routes.post("/v1/cluster/shards", Permission.ADMIN, request -> {
             int count = (int) request.fields("count").integer("count", 1, ClusterMap.MAX_SHARDS);
             return changeIfRoom(Act.by(request.actor(), "cluster.set_shards", Integer.toString(count)),
@@ -144,6 +153,20 @@ public final class ClusterApi {
         Act act = Act.by(request.actor(), "node.drain", Integer.toString(id));
         return reports(node.maps().current()).thenCompose(reports -> change(act,
                 map -> HeapRoom.checked(map, ZoneSpread.checked(map, map.draining(id), id, reports), reports)));
+    }
+
+    private CompletableFuture<Response> drainZone(Request request) {
+        String zone = request.parameter();
+        if (zone.length() > MAX_ZONE_LENGTH)
+            throw Problem.invalid("a zone has at most " + MAX_ZONE_LENGTH + " characters");
+        Act act = Act.by(request.actor(), "cluster.drain_zone", zone);
+        return reports(node.maps().current()).thenCompose(reports -> change(act, map -> {
+            ClusterMap next = map.draining(zone);
+            for (Member leaving : map.present()) {
+                if (leaving.zone().equals(zone)) ZoneSpread.checked(map, next, leaving.id(), reports);
+            }
+            return HeapRoom.checked(map, next, reports);
+        }));
     }
 
     private CompletableFuture<Response> changeIfRoom(Act act, UnaryOperator<ClusterMap> change) {

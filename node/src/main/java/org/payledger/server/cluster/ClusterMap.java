@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Codec;
 import org.payledger.codec.Since;
+import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.net.Address;
@@ -33,10 +34,11 @@ import org.payledger.server.host.log.ClusterVersions;
  * @param members by node number
  * @param placements by shard number
  * @param archive null if the cluster has none
+ * @param regions null unless the cluster is stretched over some
  */
 public record ClusterMap(int format, String cluster, long version, int replicas, LedgerRules rules, SlotMap genesis,
         SlotMap slots, @Nullable SlotMove moving, List<Member> members, List<Placement> placements,
-        @Since(6) @Nullable ArchiveSettings archive) {
+        @Since(6) @Nullable ArchiveSettings archive, @Since(8) @Nullable Regions regions) {
     /** The format of a new cluster's map, and the latest that this release reads. */
     public static final int FORMAT = formatAt(ClusterVersions.THIS_RELEASE.newest());
     static final int FIRST_FORMAT = 1;
@@ -59,7 +61,7 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
     /** A map with no archive. */
     public ClusterMap(int format, String cluster, long version, int replicas, LedgerRules rules, SlotMap genesis,
             SlotMap slots, @Nullable SlotMove moving, List<Member> members, List<Placement> placements) {
-        this(format, cluster, version, replicas, rules, genesis, slots, moving, members, placements, null);
+        this(format, cluster, version, replicas, rules, genesis, slots, moving, members, placements, null, null);
     }
 
     /** The map of a cluster with no nodes yet. Add them, then {@linkplain #founded found} it. */
@@ -72,7 +74,7 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
     /** The same new cluster, as a copy of a ledger. Its id says so, and is in each of its archives and backups. */
     public ClusterMap asCopy() {
         return new ClusterMap(format, COPY + cluster, version, replicas, rules, genesis, slots, moving, members,
-                placements, archive);
+                placements, archive, regions);
     }
 
     public static boolean isCopy(String cluster) {
@@ -90,8 +92,10 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
     /** The first map of a cluster: every node is active, and every shard is at its goal. */
     public ClusterMap founded() {
         require(members.size() >= replicas, replicas + " replicas need at least " + replicas + " nodes");
-        var planned = Planner
-                .plan(with(members.stream().map(member -> member.with(State.ACTIVE)).toList(), placements));
+        var started = with(members.stream().map(member -> member.with(State.ACTIVE)).toList(), placements);
+        require(regions == null || regions.order().stream().allMatch(started::hasActiveNodeIn),
+                "each region needs a node");
+        var planned = Planner.plan(started);
         return planned.with(planned.members,
                 planned.placements.stream().map(shard -> new Placement(shard.goal(), null, shard.goal())).toList());
     }
@@ -107,7 +111,7 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
 
     public ClusterMap atClusterVersion(int next) {
         return new ClusterMap(formatAt(next), cluster, version, replicas, rules, genesis, slots, moving, members,
-                placements, archive);
+                placements, archive, regions);
     }
 
     public Member member(int node) {
@@ -139,15 +143,36 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
     public int preferredLeaderOf(int shard) {
         if (shard >= placements.size()) return -1;
         Placement placement = placements.get(shard);
-        return placement.goal().stream().limit(1).filter(placement.members()::contains).findAny().orElse(-1);
+        return leaderFirst(placement).stream().limit(1).filter(placement.members()::contains).findAny().orElse(-1);
+    }
+
+    /** Each shard's goal, with the node first that is expected to lead it now. */
+    public List<List<Integer>> leadersFirst() {
+        return placements.stream().map(this::leaderFirst).toList();
+    }
+
+    private List<Integer> leaderFirst(Placement placement) {
+        return regions == null
+                ? placement.goal()
+                : placement.goal().stream().sorted(Comparator.comparing(this::isFar)).toList();
+    }
+
+    /** Whether a node is outside the leading region. None is in a cluster that lists no regions. */
+    public boolean isFar(int node) {
+        return regions != null && !member(node).zone().equals(regions.leading());
+    }
+
+    /** The place of a node's region in their order. All nodes share the first in a cluster that lists none. */
+    int rankOf(int node) {
+        return regions == null || node >= members.size() ? 0 : regions.rankOf(member(node).zone());
     }
 
     /** Each shard's {@link Gateways}. Nodes that were added only to take callers are chosen first. */
     public List<List<Integer>> gateways() {
         return Gateways.choose(
-                members.stream().filter(member -> member.state() == State.ACTIVE)
+                members.stream().filter(member -> member.state() == State.ACTIVE && !isFar(member.id()))
                         .sorted(Comparator.comparing(Member::takesReplicas)).map(Member::id).toList(),
-                placements.stream().map(Placement::goal).toList());
+                leadersFirst());
     }
 
     public List<Integer> shardsOn(int node) {
@@ -233,6 +258,9 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
                 "node " + replaces + " has been removed");
         require(replaces == null || member(replaces).takesReplicas(), "node " + replaces
                 + " only takes callers: let the new one join with a token and --no-replicas, and drain the old one");
+        require(replaces == null || regions == null || !isListed(member(replaces))
+                || member(replaces).zone().equals(zone),
+                "a node must be replaced in its own region. To replace a region, add nodes and run `payledger cluster regions`");
         return appending(added, List.of());
     }
 
@@ -340,9 +368,46 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
         if (member.state() == State.DRAINING || member.state() == State.REMOVED) return this;
         var next = with(member.with(State.DRAINING));
         boolean neverCounted = !member.takesReplicas() || (member.state() == State.JOINING && !involves(node));
+        require(neverCounted || regions == null || !isListed(member) || next.hasActiveNodeIn(member.zone()),
+                "draining node " + node + " would leave no node in the region " + member.zone()
+                        + ": add one there first, or list another region with `payledger cluster regions`");
         require(neverCounted || next.active().size() >= replicas,
                 "draining node " + node + " would leave fewer than " + replicas
                         + " active nodes: add one first");
+        return Planner.plan(next);
+    }
+
+    /** Drains every node of a zone, or none. */
+    public ClusterMap draining(String zone) {
+        require(members.stream().anyMatch(node -> node.zone().equals(zone)), "no node is in the zone " + zone);
+        require(regions == null || !regions.order().contains(zone),
+                zone + " is one of the regions: list another in its place with `payledger cluster regions` first");
+        ClusterMap next = this;
+        for (Member node : members) {
+            if (node.zone().equals(zone)) next = next.draining(node.id());
+        }
+        return next;
+    }
+
+    /**
+     * Stretches the cluster over some zones, and has the first that is fit lead. With none, replicas and leaders are spread over all
+     * zones again. A map that has no nodes yet only keeps the list.
+     */
+    public ClusterMap withRegions(List<String> order) {
+        if (order.isEmpty()) return regions == null ? this : Planner.plan(in(null));
+        require(clusterVersion() >= Gateway.VERSION_8,
+                "regions cannot be listed during an upgrade: run `payledger cluster finalize` first");
+        require(replicas > 1, "a cluster with one replica of each shard cannot have regions");
+        require(order.size() == replicas,
+                "each region holds one of a shard's " + replicas + " replicas, so list " + replicas + " regions");
+        // Callers stay with the leaders until those have moved.
+        var next = in(new Regions(order,
+                regions != null && order.contains(regions.leading()) ? regions.leading() : order.getFirst()));
+        if (members.isEmpty()) return next;
+        for (String zone : order) {
+            require(next.hasActiveNodeIn(zone) || (regions != null && regions.order().contains(zone)),
+                    "no node that takes replicas has started in the zone " + zone);
+        }
         return Planner.plan(next);
     }
 
@@ -372,12 +437,27 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
         require(next == null || clusterVersion() >= ArchiveSettings.FIRST_VERSION,
                 "an archive cannot be set during an upgrade: run `payledger cluster finalize` first");
         return new ClusterMap(format, cluster, version, replicas, rules, genesis, slots, moving, members, placements,
-                next);
+                next, regions);
     }
 
     /** The nodes that can be given replicas. */
     List<Member> active() {
-        return members.stream().filter(member -> member.state() == State.ACTIVE && member.takesReplicas()).toList();
+        return members.stream().filter(member -> member.state() == State.ACTIVE && member.takesReplicas()
+                && isListed(member)).toList();
+    }
+
+    boolean hasActiveNodeIn(String zone) {
+        return active().stream().anyMatch(node -> node.zone().equals(zone));
+    }
+
+    /** Whether a node is in one of the regions, if there are any. */
+    boolean isListed(Member node) {
+        return regions == null || regions.order().contains(node.zone());
+    }
+
+    ClusterMap in(@Nullable Regions next) {
+        return new ClusterMap(format, cluster, version, replicas, rules, genesis, slots, moving, members, placements,
+                archive, next);
     }
 
     ClusterMap with(int shard, Placement placement) {
@@ -388,12 +468,12 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
 
     ClusterMap with(SlotMap nextSlots, @Nullable SlotMove nextMove) {
         return new ClusterMap(format, cluster, version, replicas, rules, genesis, nextSlots, nextMove, members,
-                placements, archive);
+                placements, archive, regions);
     }
 
     ClusterMap with(List<Member> nextMembers, List<Placement> nextPlacements) {
         return new ClusterMap(format, cluster, version, replicas, rules, genesis, slots, moving, nextMembers,
-                nextPlacements, archive);
+                nextPlacements, archive, regions);
     }
 
     /**
@@ -408,13 +488,13 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
             case JOINING, ACTIVE, DEAD -> member;
         }).toList();
         return new ClusterMap(format, cluster, version + 1, replicas, rules, genesis, slots, moving, next, placements,
-                archive);
+                archive, regions);
     }
 
     /** This map at the start of an {@link Era}, or of the one after its own if a wrong clock has made that no earlier. */
     ClusterMap beginning(long era) {
         return new ClusterMap(format, cluster, Era.firstVersion(Math.max(era, era() + 1)), replicas, rules, genesis,
-                slots, moving, members, placements, archive);
+                slots, moving, members, placements, archive, regions);
     }
 
     public long era() {

@@ -25,13 +25,14 @@ import org.payledger.server.host.log.ClusterVersions;
  *
  * @param node the node that answered
  * @param settled whether no node is joining or leaving, and no replica or slot is being moved
+ * @param regions empty unless the cluster lists some
  * @param openExceptions null while some shard cannot be read
  * @param problems sentences for an operator; none if all is well
  * @param toDo steps that an operator has yet to take, and that do not stand in the way of any other
  */
 public record ClusterStatus(String version, int clusterVersion, int node, long mapVersion, boolean settled,
         List<Node> nodes,
-        List<Shard> shards,
+        List<Shard> shards, List<RegionStatus> regions,
         @Nullable Long openExceptions, Traffic traffic, Audit audit, ArchiveStatus archive, List<String> problems,
         List<String> toDo) {
     /** Stands for the cluster's time while too few clocks agree on one. */
@@ -84,16 +85,16 @@ public record ClusterStatus(String version, int clusterVersion, int node, long m
                 : statuses.stream().flatMap(shard -> shard.openCases().stream()).reduce(0L, Long::sum);
         List<ShardStatus> known = statuses == null ? List.of() : statuses;
         return new ClusterStatus(own.version(), map.clusterVersion(), own.node(), map.version(), map.isSettled(), nodes,
-                shards,
+                shards, RegionStatus.of(map, shards, byNode),
                 openExceptions, traffic, audit, ArchiveStatus.NONE, problems,
                 Stream.of(Finalization.toDo(map, reports, known).stream(), resending(known), uncheckedClocks(known),
                         unevenHealing(reports),
-                        slowMachines(reports), ZoneSpread.toDo(map).stream(), awaitedZones(map, byNode))
+                        slowMachines(reports), ZoneSpread.toDo(map).stream(), awaitedZones(map, byNode), RegionStatus.toDo(map))
                         .flatMap(steps -> steps).toList());
     }
 
     ClusterStatus withArchive(ArchiveStatus.Survey found) {
-        return new ClusterStatus(version, clusterVersion, node, mapVersion, settled, nodes, shards, openExceptions,
+        return new ClusterStatus(version, clusterVersion, node, mapVersion, settled, nodes, shards, regions, openExceptions,
                 traffic,
                 audit, found.status(), Stream.concat(problems.stream(), found.problems().stream()).toList(), toDo);
     }

@@ -39,8 +39,15 @@ public final class Gossip {
     private static final int TICKS_PER_PING = 5;
     private static final long TIMEOUT_MILLIS = 2_000;
     private static final long IN_TOUCH_NANOS = MILLISECONDS.toNanos(10_000);
+    /** A region that comes and goes would otherwise cost an election each time. */
+    private static final long RETURNING_NANOS = MILLISECONDS.toNanos(60_000);
+    /** Nodes that are started together first answer each other within this time. */
+    private static final long STARTING_NANOS = MILLISECONDS.toNanos(30_000);
 
     private final class Contact {
+        private final long sinceNanos = loop.nanoTime();
+        private volatile boolean hasAnswered;
+        private volatile long missedNanos = loop.nanoTime() - RETURNING_NANOS;
         private volatile long heardNanos = loop.nanoTime();
         private volatile boolean answering;
         private volatile boolean asked;
@@ -210,6 +217,11 @@ public final class Gossip {
     /** Whether a neighbour answered its last ping. */
     boolean isAnswering(int node) {
         return contact(node).answering;
+    }
+
+    /** Whether a neighbour has missed a ping in the last minute, other than while it was starting beside this node. */
+    boolean hasJustReturned(int node) {
+        return loop.nanoTime() - contact(node).missedNanos < RETURNING_NANOS;
     }
 
     /** Those of some neighbours that did not answer their last ping. */
@@ -393,6 +405,9 @@ public final class Gossip {
         long version = maps.current().version();
         new Question.Ping(version).ask(network, node, TIMEOUT_MILLIS, Pong.class).whenComplete((pong, failure) -> {
             if (failure == null) heard(node, contact, version, pong, askedNanos);
+            else if (contact.hasAnswered || loop.nanoTime() - contact.sinceNanos > STARTING_NANOS)
+                contact.missedNanos = loop.nanoTime();
+            contact.hasAnswered |= failure == null;
             contact.answering = failure == null;
             contact.asked = false;
             if (contact.askAgain) ping(node);

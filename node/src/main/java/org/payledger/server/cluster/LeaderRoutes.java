@@ -1,9 +1,11 @@
 package org.payledger.server.cluster;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.ReplicaStatus.Phase;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.server.host.Hosts;
@@ -24,7 +26,8 @@ public record LeaderRoutes(ClusterContext node, Hosts hosts, int threads) {
     private record Gateway(String url, List<Slots> slots) {}
 
     private record Led(int nodes, int shards, List<Slots> slots, List<Slots> followed, String cluster, long version,
-            String url, List<Gateway> gateways, boolean slow, int threads) {}
+            String url, List<Gateway> gateways, boolean slow, int threads,
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean far) {}
 
     /** No client keeps streams to more. */
     private static final int MOST_GATEWAYS = 128;
@@ -36,14 +39,22 @@ public record LeaderRoutes(ClusterContext node, Hosts hosts, int threads) {
         });
     }
 
+    /**
+     * Whether callers should prefer other nodes, since this one is outside the leading region. One that has been elected takes
+     * callers at once, without waiting for the map to say that its region leads.
+     */
+    public static boolean isFar(ClusterContext node, Hosts hosts) {
+        return node.maps().current().isFar(node.self()) && hosts.all().stream().noneMatch(ShardHost::leads);
+    }
+
     private Led led() {
         ClusterMap map = node.maps().current();
         SlotMap slots = map.slots();
         List<Slots> led = slotsIn(Phase.LEADING, slots);
-        return new Led(map.present().size(), slots.shards(), led,
+        return new Led((int) map.present().stream().filter(member -> !map.isFar(member.id())).count(), slots.shards(), led,
                 led.isEmpty() ? slotsIn(Phase.FOLLOWING, slots) : List.of(), map.cluster(), map.version(),
                 map.member(node.self()).url(), slots.shards() > MOST_GATEWAYS ? List.of() : gateways(map),
-                node.gossip().isTooSlowForCallers(), threads);
+                node.gossip().isTooSlowForCallers(), threads, map.regions() == null ? null : isFar(node, hosts));
     }
 
     /** A shard's gateways get equal parts of each of its ranges. */

@@ -11,10 +11,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Gives every shard a goal. It starts from the old goals and moves something only where that evens out the load, in
- * three steps: shards among cells, replicas among a cell's nodes, and leaders among a shard's replicas.
+ * three steps: shards among cells, replicas among a cell's nodes, and leaders among a shard's replicas. With
+ * {@link Regions}, a goal has one node of each, in their order.
  */
 final class Planner {
     private record Cell(List<Member> nodes, int capacity, List<Integer> shards) {
@@ -34,9 +36,9 @@ final class Planner {
     private final int[] replicasOn;
     private final int[] leadersOn;
 
-    private Planner(ClusterMap map) {
+    private Planner(ClusterMap map, List<Member> usable) {
         this.map = map;
-        zones = new Cells(map.active(), map.replicas());
+        zones = new Cells(usable, map.replicas());
         Set<Integer> loaded = map.placements().stream().flatMap(shard -> shard.goal().stream())
                 .collect(Collectors.toSet());
         cells = zones.divide(loaded).stream().map(nodes -> new Cell(nodes, zones.capacity(nodes), new ArrayList<>()))
@@ -47,7 +49,17 @@ final class Planner {
     }
 
     static ClusterMap plan(ClusterMap map) {
-        return map.active().size() < map.replicas() ? useEveryActiveNode(map) : new Planner(map).result();
+        if (map.regions() != null) return new Planner(map, inEveryRegion(map)).result();
+        return map.active().size() < map.replicas() ? useEveryActiveNode(map) : new Planner(map, map.active()).result();
+    }
+
+    /** A region with no active node keeps those that it has been given, since its replicas may go to no other region. */
+    private static List<Member> inEveryRegion(ClusterMap map) {
+        List<Member> active = map.active();
+        Set<String> served = active.stream().map(Member::zone).collect(Collectors.toSet());
+        Stream<Member> kept = map.placements().stream().flatMap(shard -> shard.goal().stream()).distinct()
+                .map(map::member).filter(node -> map.isListed(node) && !served.contains(node.zone()));
+        return Stream.concat(active.stream(), kept).toList();
     }
 
     /** With too few active nodes, each holds every shard. It takes the place of one that is leaving, or else of a dead one. */
@@ -71,7 +83,9 @@ final class Planner {
         List<Placement> placements = new ArrayList<>(map.placements());
         for (Cell cell : cells) {
             spreadReplicas(cell);
-            spreadLeaders(cell);
+            if (map.regions() == null) spreadLeaders(cell);
+            else
+                cell.shards().forEach(shard -> goals.get(shard).sort(comparingInt(node -> map.rankOf(node.id()))));
             int name = cell.nodes().stream().mapToInt(Member::id).min().orElseThrow();
             cell.nodes().forEach(node -> members.set(node.id(), node.inCell(name)));
             for (int shard : cell.shards()) {

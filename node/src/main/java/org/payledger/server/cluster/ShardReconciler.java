@@ -105,7 +105,10 @@ final class ShardReconciler {
 
     private CompletableFuture<Void> handOverToOneOf(List<Integer> fit) {
         var quick = fit.stream().filter(other -> !node.gossip().isColder(other) && !isHindered(other)).toList();
-        var heirs = quick.isEmpty() ? fit : quick;
+        var able = quick.isEmpty() ? fit : quick;
+        ClusterMap map = node.map();
+        int nearest = able.stream().mapToInt(map::rankOf).min().orElse(0);
+        var heirs = able.stream().filter(other -> map.rankOf(other) == nearest).toList();
         return heirs.isEmpty()
                 ? DONE
                 : replica.transferLeadership(heirs.get(shard / replica.status().members().size() % heirs.size()));
@@ -125,12 +128,12 @@ final class ShardReconciler {
                 .filter(other -> other != node.self() && node.gossip().isFitToLead(other, shard)).toList();
     }
 
-    /** Changes only the goal. Leadership then follows it as it always does. */
+    /** Changes only the goal. Leadership then follows it as it always does. The order of regions outweighs a machine's speed. */
     private CompletableFuture<Void> leaveIfSlow() {
         Placement placement = node.map().placements().get(shard);
         long now = loop.nanoTime();
         if (now - Math.max(followedNanos, weighedNanos) < WEIGHING_NANOS || !placement.isSettled()
-                || placement.goal().getFirst() != node.self()) {
+                || placement.goal().getFirst() != node.self() || node.map().regions() != null) {
             return DONE;
         }
         weighedNanos = now;
@@ -138,7 +141,7 @@ final class ShardReconciler {
                 other -> node.gossip().slownessOf(other, shard));
         if (better.apply(node.map()).isEmpty()) return DONE;
         LOG.info("Shard {} should be led by a faster machine", shard);
-        return node.register().change(map -> map.placements().get(shard).equals(placement)
+        return node.register().change(map -> map.placements().get(shard).equals(placement) && map.regions() == null
                 ? better.apply(map).map(heir -> map.with(shard, placement.ledBy(heir))).orElse(map)
                 : map).thenCompose(_ -> DONE);
     }
@@ -171,7 +174,7 @@ final class ShardReconciler {
         node.gossip().pingAnew(heir);
         stepByLatestMap(map -> Step.next(map, shard, node.self(), replica.status().members(),
                 node.gossip()::isAnswering, other -> other == heir || node.gossip().isFitToLead(other, shard),
-                other -> other == heir || isUncompared(other)).filter(Step.Remove.class::isInstance));
+                other -> other == heir || isUncompared(other), node.gossip()::hasJustReturned).filter(Step.Remove.class::isInstance));
     }
 
     private boolean isUncompared(int voter) {
@@ -208,7 +211,7 @@ final class ShardReconciler {
 
     private Optional<Step> next(ClusterMap map, IntPredicate answering) {
         return Step.next(map, shard, node.self(), replica.status().members(), answering,
-                other -> node.gossip().isFitToLead(other, shard), this::isUncompared);
+                other -> node.gossip().isFitToLead(other, shard), this::isUncompared, node.gossip()::hasJustReturned);
     }
 
     private CompletableFuture<Void> take(Step step, Placement from) {

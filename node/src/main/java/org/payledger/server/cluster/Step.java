@@ -28,9 +28,10 @@ sealed interface Step {
      *
      * @param voters the members according to the shard's log
      * @param uncompared whether a voter is a copy of another, and so confirms none of its answers yet
+     * @param returned whether a node has lately been out of touch, so that its region does not get the lead back yet
      */
     static Optional<Step> next(ClusterMap map, int shard, int self, List<Integer> voters, IntPredicate answering,
-            IntPredicate fitToLead, IntPredicate uncompared) {
+            IntPredicate fitToLead, IntPredicate uncompared, IntPredicate returned) {
         Placement now = map.placements().get(shard);
         List<Integer> goal = now.goal();
         Integer joining = now.joining();
@@ -87,7 +88,7 @@ sealed interface Step {
             return publish(kept, goal);
         }
 
-        Optional<Step> handOver = goal.stream().limit(goal.contains(self) ? 1 : goal.size())
+        Optional<Step> handOver = betterLeaders(map, goal, self, returned)
                 .filter(node -> node != self && voters.contains(node) && fitToLead.test(node)).findFirst()
                 .map(HandOver::new);
         if (voters.size() > goal.size() && surplus.isPresent() && restSuffice && handOver.isPresent()) return handOver;
@@ -115,6 +116,14 @@ sealed interface Step {
             return Optional.of(new Publish(new Placement(now.members(), node, goal)));
         }
         return goal.contains(self) || voters.containsAll(goal) ? handOver : Optional.empty();
+    }
+
+    /** The nodes that should lead rather than this one, with the best first. */
+    private static Stream<Integer> betterLeaders(ClusterMap map, List<Integer> goal, int self, IntPredicate returned) {
+        if (!goal.contains(self)) return goal.stream();
+        return map.regions() == null
+                ? goal.stream().limit(1)
+                : goal.stream().limit(goal.indexOf(self)).filter(node -> !returned.test(node));
     }
 
     private static Stream<Integer> zoneMates(ClusterMap map, int node, List<Integer> voters) {

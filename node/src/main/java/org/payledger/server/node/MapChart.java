@@ -5,7 +5,6 @@ import java.util.function.IntUnaryOperator;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Maps;
 import org.payledger.server.cluster.Member;
-import org.payledger.server.cluster.Placement;
 import org.payledger.server.routing.Layout;
 import org.payledger.server.routing.Routing;
 
@@ -65,7 +64,7 @@ public final class MapChart implements Routing.Chart {
     private static Drawn draw(ClusterMap map) {
         return new Drawn(map.version(),
                 new Layout(map.members().stream().filter(node -> node.state() == Member.State.ACTIVE)
-                        .map(node -> new Layout.Node(node.id(), node.zone(), node.cell())).toList(),
-                        map.placements().stream().map(Placement::goal).toList(), map.gateways()));
+                        .map(node -> new Layout.Node(node.id(), node.zone(), node.cell(), map.isFar(node.id()))).toList(),
+                        map.leadersFirst(), map.gateways()));
     }
 }

@@ -32,6 +32,8 @@ import org.payledger.server.cluster.FullStop;
 import org.payledger.server.cluster.Gossip;
 import org.payledger.server.cluster.HindranceMeter;
 import org.payledger.server.cluster.Inquests;
+import org.payledger.server.cluster.LeaderRoutes;
+import org.payledger.server.cluster.LeadingRegion;
 import org.payledger.server.cluster.MapRecovery;
 import org.payledger.server.cluster.MapRegister;
 import org.payledger.server.cluster.Maps;
@@ -171,6 +173,9 @@ public final class Node {
             var absentees = new Absentees(cluster, this::leadsFirstShard);
             new Chore(loop, "watch the nodes that hold no replica", absentees.period(),
                     () -> stopping ? Chore.DONE : absentees.run());
+            var leadingRegion = new LeadingRegion(cluster, () -> hosts.all().stream().anyMatch(ShardHost::leads));
+            new Chore(loop, "record the leading region", LeadingRegion.PERIOD,
+                    () -> stopping ? Chore.DONE : leadingRegion.run(census));
             var strays = new StraySlots(cluster, hosts, background);
             new Chore(loop, "move slots to where the map has them", Duration.ofMillis(200),
                     () -> stopping ? Chore.DONE : strays.run());
@@ -251,6 +256,11 @@ public final class Node {
         return !stopping && !maps.unsupported().isDone() && !maps.isForgotten() && !maps.awaitsVersion() && inTouch
                 && reconciler.canServe()
                 && maps.current().member(cluster.self()).state() != Member.State.REMOVED;
+    }
+
+    /** See {@link LeaderRoutes#isFar}. */
+    public boolean isFar() {
+        return LeaderRoutes.isFar(cluster, hosts);
     }
 
     public boolean isCaughtUp() {

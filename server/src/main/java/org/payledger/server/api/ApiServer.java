@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.payledger.ledger.gateway.Gateway;
@@ -36,12 +37,13 @@ public final class ApiServer implements AutoCloseable {
      *
      * @param gateways makes the gateway of a worker loop; called once for each
      * @param ready whether the node has caught up and can serve, given who asks
+     * @param far whether it is outside the leading region
      * @param clock the cluster's time, so that one wild clock does not refuse every signature
      * @param rootKeyHash the hash of the admin key that the cluster began with
      * @param keyCacheFile where the API keys' hashes are kept, for restarts while their shard is down
      */
     public record Options(HttpServer.Listener listener, Function<EventLoop, Gateway> gateways,
-            Predicate<InetAddress> ready,
+            Predicate<InetAddress> ready, BooleanSupplier far,
             PrometheusMeterRegistry registry, InstantSource clock, String rootKeyHash, List<String> webhookSecrets,
             Path keyCacheFile, KeyCluster keyCluster) {}
 
@@ -69,7 +71,8 @@ public final class ApiServer implements AutoCloseable {
         ExceptionRoutes.addTo(routes);
         new KeyRoutes(keys, options.clock()).addTo(routes);
         routes.get("/health", Permission.PUBLIC,
-                request -> health(options.ready().test(request.caller()) && keys.loaded()));
+                request -> health(options.ready().test(request.caller()) && keys.loaded(),
+                        request.hasInQuery("leading") && options.far().getAsBoolean()));
         Metrics metrics = new Metrics(options.registry());
         routes.get("/metrics", Permission.PUBLIC, _ -> metrics.scrape());
         Response openApi = new Response(200, "application/yaml", openApi());
@@ -111,8 +114,9 @@ public final class ApiServer implements AutoCloseable {
         keys.close();
     }
 
-    private static CompletableFuture<Response> health(boolean ready) {
+    private static CompletableFuture<Response> health(boolean ready, boolean far) {
         if (!ready) throw Problem.unavailable("this node has not caught up, cannot reach a quorum, or keeps stalling");
+        if (far) throw Problem.unavailable("this node is outside the leading region");
         return Response
                 .json(200, json -> json.startObject().field("status", "ready").endObject())
                 .now();

@@ -95,6 +95,11 @@ final class Exchange implements Request, Admission.Waiter, BiConsumer<Response, 
     }
 
     @Override
+    public boolean hasInQuery(String name) {
+        return Query.has(uri, name);
+    }
+
+    @Override
     public @Nullable String header(Header name) {
         return head().header(name);
     }

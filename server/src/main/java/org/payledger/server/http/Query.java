@@ -3,6 +3,7 @@ package org.payledger.server.http;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A request's query parameters. An empty {@code cursor} counts as absent, and no other may be empty. */
@@ -31,6 +32,12 @@ public final class Query {
                 throw Problem.invalid(Problem.quote(name) + " is empty");
         });
         return new Query(parameters);
+    }
+
+    static boolean has(String uri, String name) {
+        int start = uri.indexOf('?');
+        return start >= 0 && Stream.of(uri.substring(start + 1).split("&", -1))
+                .anyMatch(part -> part.equals(name) || part.startsWith(name + "="));
     }
 
     public @Nullable String get(String name) {

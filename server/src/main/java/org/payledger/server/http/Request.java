@@ -30,6 +30,9 @@ public sealed interface Request permits Exchange {
     /** The query, which may hold only the parameters named. */
     Query query(String... known);
 
+    /** Whether the query has a parameter, with a value or without. Any others are passed over. */
+    boolean hasInQuery(String name);
+
     /** A header that may be sent at most once. */
     @Nullable
     String header(Header name);

@@ -13,8 +13,16 @@ import org.payledger.net.Grid;
 
 /** Where each active node stands in the grid, and whose turn it is to sweep. */
 public final class Layout {
-    /** An active node. */
-    public record Node(int id, String zone, int cell) {}
+    /**
+     * An active node.
+     *
+     * @param far whether it is outside the leading region, and so neither relays nor sweeps for others
+     */
+    public record Node(int id, String zone, int cell, boolean far) {
+        public Node(int id, String zone, int cell) {
+            this(id, zone, cell, false);
+        }
+    }
 
     /** How many nodes that hold nothing hang from one parent. */
     private static final int CHILDREN = 8;
@@ -27,6 +35,7 @@ public final class Layout {
     private final Grid grid;
     private final List<Integer> candidates;
     private final Set<Integer> relayingGateways;
+    private final Set<Integer> far;
     private final int sweepers;
 
     /**
@@ -34,8 +43,10 @@ public final class Layout {
      * @param gateways each shard's, or nothing
      */
     public Layout(List<Node> active, List<List<Integer>> goals, List<List<Integer>> gateways) {
-        List<Integer> nodes = active.stream().sorted(Comparator.comparingInt(Node::cell).thenComparing(Node::zone))
+        List<Integer> nodes = active.stream().sorted(Comparator.comparing(Node::far).thenComparingInt(Node::cell).thenComparing(Node::zone))
                 .map(Node::id).toList();
+        far = active.stream().filter(Node::far).map(Node::id).collect(Collectors.toSet());
+        List<Integer> near = far.size() == nodes.size() ? nodes : nodes.subList(0, nodes.size() - far.size());
         grid = nodes.size() <= Grid.MOST_DIRECT ? new Grid(nodes, Map.of()) : draw(nodes, goals, gateways);
         relayingGateways = nodes.size() <= Grid.MOST_DIRECT
                 ? Set.of()
@@ -44,9 +55,9 @@ public final class Layout {
         Set<Integer> busy = Stream.concat(goals.stream(), gateways.stream()).flatMap(List::stream)
                 .collect(Collectors.toSet());
         // Leaders are the first to run out of time, and each idle node that swept would add a link to every relay.
-        List<Integer> followers = nodes.stream().filter(node -> busy.contains(node) && !leaders.contains(node))
+        List<Integer> followers = near.stream().filter(node -> busy.contains(node) && !leaders.contains(node))
                 .toList();
-        candidates = followers.size() < CHOICES ? nodes : followers;
+        candidates = followers.size() < CHOICES ? near : followers;
         sweepers = Math.max(1, Math.ceilDiv(leaders.size(), LEADERS_FOR_SWEEPER));
     }
 
@@ -82,9 +93,12 @@ public final class Layout {
         return grid;
     }
 
-    /** All reads of an account already meet at its gateway, whose frames to every shard leave anyway. */
+    /**
+     * All reads of an account already meet at its gateway, whose frames to every shard leave anyway. A far node gets calls when
+     * the leading region has failed, and the sweepers with it.
+     */
     boolean sweepsAlone(int node) {
-        return relayingGateways.contains(node);
+        return relayingGateways.contains(node) || far.contains(node);
     }
 
     /** The node whose turn it is to sweep for a slot, and those that come next. Not all of them share a cell or a zone. */

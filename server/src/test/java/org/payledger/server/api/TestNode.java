@@ -35,6 +35,8 @@ public final class TestNode implements AutoCloseable {
     private static final WebhookSigner SIGNER = new WebhookSigner(WEBHOOK_SECRET);
 
     final Routes routes;
+    /** Whether it says that it is outside the leading region. */
+    volatile boolean far;
 
     private final NettyLoops loops = new NettyLoops(1, Duration.ZERO);
     private final ApiServer server;
@@ -55,7 +57,7 @@ public final class TestNode implements AutoCloseable {
                     new HttpServer.Listener(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                             loops.forCallers(), null,
                             Limits.DEFAULT),
-                    ledger::gateway, _ -> true, new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
+                    ledger::gateway, _ -> true, () -> far, new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
                     InstantSource.system(), Secrets.hash(rootKey), List.of(WEBHOOK_SECRET), directory.resolve("keys"),
                     ledger.keyCluster()),
                     routes);

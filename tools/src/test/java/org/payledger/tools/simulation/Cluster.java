@@ -10,7 +10,9 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -56,6 +58,7 @@ final class Cluster {
 
     /** No node has this address. */
     static final int SPARE_MACHINE = 30;
+    private static final Set<String> CLOSE_REGIONS = Set.of(zone(0), zone(1));
 
     final Simulation simulation;
     final Scheduler scheduler;
@@ -99,9 +102,12 @@ final class Cluster {
         ClusterMap map = new ClusterMap(first.format(), "simulated " + random.nextInt(), 1, plan.replicas(),
                 first.rules(), first.genesis(),
                 first.slots(), null, List.of(), first.placements());
+        if (plan.stretched() && map.clusterVersion() >= Gateway.VERSION_8)
+            map = map.withRegions(IntStream.range(0, plan.zones()).mapToObj(Cluster::zone).toList());
         for (int id = 0; id < plan.nodes(); id++)
             map = adding(map, id, null);
         map = map.founded();
+        if (plan.stretched()) simulation.network().setDistances(this::distanceNanos);
         for (int id = 0; id < plan.nodes(); id++)
             install(id, map, origin);
     }
@@ -137,7 +143,40 @@ final class Cluster {
     }
 
     private String zoneOf(int name) {
-        return plan.zones() == 0 ? "" : "zone-" + name % plan.zones();
+        return plan.zones() == 0 ? "" : zone(name % plan.zones());
+    }
+
+    static String zone(int number) {
+        return "zone-" + number;
+    }
+
+    static ClusterMap addingIn(String zone, ClusterMap map, int name) {
+        return map.adding(urlOf(name), peerOf(name), zone, null);
+    }
+
+    /** The zone of the node that was last set up on a machine. */
+    private String zoneOfMachine(int id) {
+        ClusterMap map = installed.get(id);
+        return map == null ? "" : map.member(id).zone();
+    }
+
+    /** The first two regions are a round trip of 12 ms apart, and any others 70 ms. */
+    private long distanceNanos(int from, int to) {
+        Set<String> ends = new TreeSet<>(List.of(zoneOfMachine(from), zoneOfMachine(to)));
+        return ends.size() == 1 ? 0 : ends.equals(CLOSE_REGIONS) ? 6_000_000 : 35_000_000;
+    }
+
+    List<Integer> nodesIn(String zone) {
+        return ids().stream().filter(id -> zoneOfMachine(id).equals(zone)).toList();
+    }
+
+    void cutLink(String zone, String other) {
+        nodesIn(zone).forEach(id -> nodesIn(other).forEach(peer -> simulation.network().cut(id, peer)));
+    }
+
+    void cutOff(String zone) {
+        ids().stream().map(this::zoneOfMachine).filter(other -> !other.equals(zone)).distinct()
+                .forEach(other -> cutLink(zone, other));
     }
 
     /** Starts a node that has been added. Its number may be that of a node whose addition was lost. */

@@ -103,8 +103,10 @@ final class Invariants {
         });
         Map<ShardHost, ReplicaStatus> seen = new HashMap<>();
         var zones = new Zones(cluster);
+        var regions = new RegionRules(diary);
         node.process.checkAfterEachTurn(() -> {
             zones.look(node.map());
+            regions.look(node.map());
             for (ShardHost host : node.hosts()) {
                 ReplicaStatus status = host.replica().status();
                 diary.require(!String.valueOf(host.fitness().problem()).contains("another answer") || hasWrongRows,

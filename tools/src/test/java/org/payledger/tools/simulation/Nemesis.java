@@ -35,6 +35,7 @@ final class Nemesis {
     private final Backups backups;
     private final ForcedQuorums quorums;
     private final DiskAccidents disks;
+    private final RegionFaults regions;
     private final Set<Runnable> endings = new LinkedHashSet<>();
     private int slowAccidentsLeft = 2;
 
@@ -49,6 +50,7 @@ final class Nemesis {
         operator = new Operator(cluster, traffic);
         quorums = new ForcedQuorums(cluster, traffic, operator, random);
         disks = new DiskAccidents(cluster);
+        regions = new RegionFaults(cluster, operator, random, this::inflict);
     }
 
     /** Often the older faults end just as new ones strike, so that whoever was behind is suddenly needed. */
@@ -56,6 +58,7 @@ final class Nemesis {
         List<Runnable> older = List.copyOf(endings);
         for (int left = random.nextInt(3) == 0 ? 2 : 1; left > 0; left--)
             strikeOnce();
+        if (cluster.plan.stretched() && random.nextBoolean()) regions.strike();
         if (random.nextBoolean()) older.forEach(this::end);
     }
 

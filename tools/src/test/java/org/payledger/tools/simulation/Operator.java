@@ -21,6 +21,7 @@ import org.payledger.simulator.Scheduler;
 final class Operator {
     private static final Duration LONGEST_DOUBT = Duration.ofMinutes(10);
     private static final int MOST_ADDED = 3;
+    private static final int NEW_REGIONS_NODE = 100;
     private static final int MOST_CUT_OFFS = 3;
     private static final int NEWEST = ClusterVersions.THIS_RELEASE.newest();
 
@@ -33,6 +34,7 @@ final class Operator {
     private int unfinished;
     private int unfinishedJoins;
     private int cutOffs;
+    private boolean hasReplacedRegion;
 
     Operator(Cluster cluster, Traffic traffic) {
         this.cluster = cluster;
@@ -75,6 +77,38 @@ final class Operator {
     void drain(int id) {
         command(map -> map.draining(id), _ -> {});
         perhapsAwait(Operator::isCopying);
+    }
+
+    void listRegions(List<String> order) {
+        command(map -> map.withRegions(order), _ -> {});
+    }
+
+    /** Starts a node in a new zone, lists that in place of a region, and drains the old one. A run does so once. */
+    void replaceRegion(List<String> order, String old) {
+        String fresh = Cluster.zone(cluster.plan.zones());
+        if (hasReplacedRegion) return;
+        hasReplacedRegion = true;
+        List<String> next = order.stream().map(zone -> zone.equals(old) ? fresh : zone).toList();
+        command(map -> memberOf(map, NEW_REGIONS_NODE).isPresent()
+                ? map
+                : Cluster.addingIn(fresh, map, NEW_REGIONS_NODE),
+                map -> memberOf(map, NEW_REGIONS_NODE).ifPresent(member -> {
+                    cluster.setUp(member, map);
+                    unfinished++;
+                    whenStarted(member.id(), () -> command(latest -> latest.withRegions(next),
+                            _ -> command(latest -> latest.draining(old), _ -> {})));
+                }));
+        perhapsAwait(Operator::isCopying);
+    }
+
+    private void whenStarted(int node, Runnable then) {
+        ClusterMap map = cluster.map();
+        if (node < map.members().size() && map.member(node).state() == Member.State.JOINING) {
+            scheduler.after(Duration.ofMillis(200), () -> whenStarted(node, then));
+            return;
+        }
+        then.run();
+        unfinished--;
     }
 
     void addShards() {

@@ -18,11 +18,19 @@ import org.payledger.tools.chaos.load.Population;
  * @param burst the most stories that start around each fault
  * @param probeEvery replicas' states are compared at the log indexes that this divides
  * @param reordersNames whether a power loss may keep a later change to a directory and lose an earlier one
+ * @param stretched whether the zones are regions, far apart, with {@link RegionFaults}
  */
 record Plan(int nodes, int replicas, int shards, int zones, int mostLoops, boolean thrifty, long checkpointLogBytes,
         long storeMemoryBytes, Duration rebuildAfter, Duration idleAfter, boolean shortKeys, Population people,
         Set<Fault> faults,
-        int rounds, int burst, int probeEvery, boolean reordersNames) {
+        int rounds, int burst, int probeEvery, boolean reordersNames, boolean stretched) {
+
+    Plan(int nodes, int replicas, int shards, int zones, int mostLoops, boolean thrifty, long checkpointLogBytes,
+            long storeMemoryBytes, Duration rebuildAfter, Duration idleAfter, boolean shortKeys, Population people,
+            Set<Fault> faults, int rounds, int burst, int probeEvery, boolean reordersNames) {
+        this(nodes, replicas, shards, zones, mostLoops, thrifty, checkpointLogBytes, storeMemoryBytes, rebuildAfter,
+                idleAfter, shortKeys, people, faults, rounds, burst, probeEvery, reordersNames, false);
+    }
 
     /** Consecutive seeds take the faults in turn, so that a few of them include every one. */
     static Plan draw(long seed, RandomGenerator random) {
@@ -107,17 +115,23 @@ record Plan(int nodes, int replicas, int shards, int zones, int mostLoops, boole
 
     Plan withCheckpointsEvery(long logBytes) {
         return new Plan(nodes, replicas, shards, zones, mostLoops, thrifty, logBytes, storeMemoryBytes, rebuildAfter,
-                idleAfter, shortKeys, people, faults, rounds, burst, probeEvery, reordersNames);
+                idleAfter, shortKeys, people, faults, rounds, burst, probeEvery, reordersNames, stretched);
+    }
+
+    /** The same, with a region for each replica. */
+    Plan inRegions() {
+        return new Plan(nodes, replicas, shards, replicas, mostLoops, thrifty, checkpointLogBytes, storeMemoryBytes,
+                rebuildAfter, idleAfter, shortKeys, people, faults, rounds, burst, probeEvery, reordersNames, true);
     }
 
     Plan withShortKeys() {
         return new Plan(nodes, replicas, shards, zones, mostLoops, thrifty, checkpointLogBytes, storeMemoryBytes,
-                rebuildAfter, idleAfter, true, people, faults, rounds, burst, probeEvery, reordersNames);
+                rebuildAfter, idleAfter, true, people, faults, rounds, burst, probeEvery, reordersNames, stretched);
     }
 
     Plan withoutFaults() {
         return new Plan(nodes, replicas, shards, zones, mostLoops, thrifty, checkpointLogBytes, storeMemoryBytes,
                 rebuildAfter,
-                idleAfter, shortKeys, people, Set.of(), 0, burst, probeEvery, reordersNames);
+                idleAfter, shortKeys, people, Set.of(), 0, burst, probeEvery, reordersNames, stretched);
     }
 }

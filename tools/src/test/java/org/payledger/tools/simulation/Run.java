@@ -59,6 +59,11 @@ final class Run {
         return of(seed, Plan::ofLosses, log, evidence);
     }
 
+    /** The same for a seed whose zones are regions. */
+    static Result ofRegions(long seed, Consumer<String> log, Consumer<History> evidence) {
+        return of(seed, random -> Plan.draw(seed, random).inRegions(), log, evidence);
+    }
+
     private static Result of(long seed, Function<RandomGenerator, Plan> planner, Consumer<String> log,
             Consumer<History> evidence) {
         var simulation = new Simulation(seed);
@@ -169,6 +174,7 @@ final class Run {
             new Owners(cluster).awaitAgreement();
         }
         archives.relent();
+        if (!cluster.plan.shortKeys()) RegionRules.awaitFirstRegion(cluster);
         // Long enough for the last short hold to expire, and for debt to be repaid. After a loss the resending waits for that.
         if (!cluster.lostWrites || cluster.plan.shortKeys()) runFor(cluster.lostWrites ? 15_000 : 3000);
     }

@@ -28,6 +28,8 @@ final class Seeds {
     private static final boolean BARE = Boolean.getBoolean("simulation.bare");
     /** Whether every seed has little but {@link Losses}. */
     private static final boolean LOSSES = Boolean.getBoolean("simulation.losses");
+    /** Whether every seed's zones are regions. */
+    private static final boolean REGIONS = Boolean.getBoolean("simulation.regions");
     private static final int SEEDS_PER_COLLECTION = 16;
 
     private final Map<Rare, Integer> reached = new EnumMap<>(Rare.class);
@@ -63,6 +65,7 @@ final class Seeds {
 
     private static Run.Result run(long seed, Consumer<String> log, Consumer<History> evidence) {
         if (LOSSES) return Run.ofLosses(seed, log, evidence);
+        if (REGIONS) return Run.ofRegions(seed, log, evidence);
         return BARE ? BareRun.of(seed, log, evidence) : Run.of(seed, log, evidence);
     }
 
