@@ -53,6 +53,11 @@ public interface Roster {
      */
     CompletableFuture<?> learn(String map);
 
+    /** How many voters of a group should succeed its leader rather than this node. It only delays this node's candidacy. */
+    default int betterHeirs(int leader) {
+        return 0;
+    }
+
     default Arbiter arbiter() {
         return Arbiter.NONE;
     }

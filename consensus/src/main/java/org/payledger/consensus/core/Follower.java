@@ -16,6 +16,7 @@ final class Follower implements Role {
     private final RaftLog log;
     private final long patience;
     private final long jitter;
+    private long deference;
     private long heardAt;
     /** The last entry that is known to be the leader's too, and the last that the leader has been told of. */
     private long verified;
@@ -34,6 +35,7 @@ final class Follower implements Role {
         log = raft.log;
         heardAt = raft.now;
         jitter = raft.jitter(raft.timing.timeout() / 10);
+        deference = raft.timing.deference(leader);
     }
 
     boolean hasLiveLeader() {
@@ -80,6 +82,7 @@ final class Follower implements Role {
     @Override
     public void tick() {
         ticked = owesAnswer;
+        deference = raft.timing.deference(leader);
         // The candidate cannot win before this replica's vote is on disk.
         if (leader == Raft.NOBODY && !raft.isStateSynced()) heardAt = raft.now;
     }
@@ -88,7 +91,7 @@ final class Follower implements Role {
     public long deadline() {
         if (log.members().voters().isEmpty() && leader == Raft.NOBODY) return Long.MAX_VALUE;
         if (!log.members().isActive(raft.self)) return heardAt + NON_VOTER_TIMEOUTS * raft.timing.timeout();
-        return heardAt + jitter + (isLeaderDown() ? raft.timing.overdue() : patience);
+        return heardAt + jitter + deference + (isLeaderDown() ? raft.timing.overdue() : patience);
     }
 
     @Override

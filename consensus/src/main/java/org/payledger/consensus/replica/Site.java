@@ -24,7 +24,7 @@ record Site(int group, ConsensusOptions options, Network network, Loop loop, int
     Site(int group, ConsensusOptions options, Network network, Loop loop, int cores, DiskFreshnessMarker witness,
             Supplier<? extends Collection<Integer>> hint, Roster roster) {
         this(group, options, network, loop, cores, witness, hint, roster,
-                new Timing(options.electionTimeout().toNanos(), options.benchAfter().toNanos()),
+                new Timing(options.electionTimeout().toNanos(), options.benchAfter().toNanos(), roster::betterHeirs),
                 new ReplicaDirectory(options.directory(), group));
     }
 

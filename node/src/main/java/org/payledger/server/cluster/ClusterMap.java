@@ -162,6 +162,11 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
         return regions != null && !member(node).zone().equals(regions.leading());
     }
 
+    /** How many regions should lead rather than a node's, once a leader has been lost. */
+    public int regionsBefore(int node, int leader) {
+        return rankOf(node) - (rankOf(leader) < rankOf(node) ? 1 : 0);
+    }
+
     /** The place of a node's region in their order. All nodes share the first in a cluster that lists none. */
     int rankOf(int node) {
         return regions == null || node >= members.size() ? 0 : regions.rankOf(member(node).zone());

@@ -97,8 +97,13 @@ final class ShardReconciler {
                 .exceptionallyCompose(_ -> DONE);
     }
 
+    /** Whether a node is in the regions that make the first majority. A leader beyond them would still wait for one of those. */
+    private boolean isNear(int voter) {
+        return node.map().rankOf(voter) <= node.map().replicas() / 2;
+    }
+
     private List<Integer> lessHindered() {
-        return fitVoters().stream()
+        return fitVoters().stream().filter(this::isNear)
                 .filter(other -> mayKeepLead(other) && node.gossip().isHindered(node.self(), other))
                 .toList();
     }
@@ -153,7 +158,7 @@ final class ShardReconciler {
         }
         // A node that is being drained does not wait for its heir to keep pace.
         if (node.map().member(node.self()).state() != Member.State.ACTIVE) return DONE;
-        if (isHindered(heir) && mayKeepLead(node.self())) probation.restart();
+        if (isHindered(heir) && mayKeepLead(node.self()) && isNear(node.self())) probation.restart();
         return node.gossip().askAppliedIndex(heir, shard)
                 .thenAccept(index -> probation.compare(index, replica.status().appliedIndex()));
     }

@@ -17,7 +17,7 @@ import org.payledger.server.host.log.ClusterVersions;
 import org.payledger.server.shipping.Archiver;
 
 /** Tells the replicas what the cluster's map says of its nodes. */
-record MapRoster(Maps maps, NodeDirectory directory, Supplier<ClusterContext> cluster,
+record MapRoster(int self, Maps maps, NodeDirectory directory, Supplier<ClusterContext> cluster,
         LongSupplier savedVersion, Supplier<Archiver> archiver) implements Roster {
     private static final long POLL_NANOS = Duration.ofMillis(50).toNanos();
 
@@ -74,6 +74,11 @@ record MapRoster(Maps maps, NodeDirectory directory, Supplier<ClusterContext> cl
     public CompletableFuture<?> learn(String map) {
         return cluster.get().loop().offload(Loop.Workers.BACKGROUND, () -> maps.learn(map))
                 .thenCompose(this::whenSaved);
+    }
+
+    @Override
+    public int betterHeirs(int leader) {
+        return maps.current().regionsBefore(self, leader);
     }
 
     @Override

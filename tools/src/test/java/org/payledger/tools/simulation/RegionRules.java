@@ -40,6 +40,8 @@ final class RegionRules {
         Regions regions = cluster.map().regions();
         if (regions == null) return;
         String first = regions.order().getFirst();
+        // A machine that keeps stalling is not fit to lead.
+        cluster.nodesIn(first).forEach(id -> cluster.machine(id).setStumbles(false));
         cluster.await(() -> leads(cluster, first), RETURN);
         cluster.demand("the lead in " + first, () -> leads(cluster, first));
         cluster.demand("a cluster that is well", cluster::isWell);
