@@ -82,6 +82,7 @@ seconds_measured() { grep -c '^[0-9]* s ' "$dir/log-load" || true; }
 
 # Returns three seconds into the load's measured time.
 load() {
+  : >"$dir/log-load"
   # shellcheck disable=SC2086 # The options are split into words on purpose.
   "$payledger" bench --dir "$dir" --url "$(urls $founders)" --client --rate "${RATE:-1000}" --customers "${CUSTOMERS:-3000}" \
     --merchants 300 --warm-up "${WARM_UP:-30}" --seconds "$1" ${LOAD_OPTS:-} >"$dir/log-load" 2>&1 &

@@ -70,6 +70,18 @@ class LedgerTest(unittest.IsolatedAsyncioTestCase):
                     await self.pay_all(ledger, 2000)
                     rounds = rounds + 1 if (not self.node.keys) == slow else 0
 
+    async def test_a_far_node_gets_calls_only_while_every_well_node_is_far(self) -> None:
+        ledger = self.client(self.node, self.other)
+        steps = (True, False, False), (False, False, True), (True, False, False), (True, True, True)
+        async with asyncio.timeout(60):
+            for far, other_is_slow, is_used in steps:
+                self.node.routes, self.other.routes = {"far": far}, {"far": False, "slow": other_is_slow}
+                rounds = 0
+                while rounds < 5:
+                    self.node.keys = []
+                    await self.pay_all(ledger, 2000)
+                    rounds = rounds + 1 if bool(self.node.keys) == is_used else 0
+
     async def test_a_busy_client_comes_to_use_the_gateway_of_its_own_cluster_and_no_others(self) -> None:
         foreign = FakeNode()
         self.addCleanup((await foreign.start()).close)

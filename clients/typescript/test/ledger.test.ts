@@ -47,6 +47,25 @@ test('a node that calls itself slow is left until it is well again', { timeout: 
   }
 });
 
+test('a far node gets calls only while every well node is far', { timeout: 60_000 }, async (t) => {
+  const [node, other] = [await FakeNode.start(t), await FakeNode.start(t)];
+  const ledger = new Ledger({ urls: [node.url, other.url], ...PATIENT });
+  const steps = [
+    { own: { far: true }, others: { far: false }, isUsed: false },
+    { own: { far: false }, others: { far: false }, isUsed: true },
+    { own: { far: true }, others: { far: false }, isUsed: false },
+    { own: { far: true }, others: { far: false, slow: true }, isUsed: true },
+  ];
+  for (const { own, others, isUsed } of steps) {
+    node.routes = own;
+    other.routes = others;
+    for (let rounds = 0; rounds < 5; rounds = node.keys.length > 0 === isUsed ? rounds + 1 : 0) {
+      node.keys = [];
+      await payAll(ledger, 2000);
+    }
+  }
+});
+
 test('a busy client comes to use the gateway of its own cluster, and no others', { timeout: 60_000 }, async (t) => {
   const [given, own, foreign] = [await FakeNode.start(t), await FakeNode.start(t), await FakeNode.start(t)];
   const gateways = [

@@ -952,7 +952,7 @@ paths:
                 type: object
                 required: [nodes, shards, slots, followed]
                 properties:
-                  nodes: {type: integer}
+                  nodes: {type: integer, description: 'With regions, those of the leading one.'}
                   shards: {type: integer}
                   slots: {type: array, items: {$ref: '#/components/schemas/SlotRange'}, description: Those that it leads.}
                   followed: {type: array, items: {$ref: '#/components/schemas/SlotRange'}, description: Those that it follows. Empty if it leads any.}
@@ -960,6 +960,7 @@ paths:
                   version: {type: integer, format: int64, description: Of two lists of gateways the higher version is the later.}
                   url: {type: string, description: The URL of the node that answers.}
                   slow: {type: boolean, description: 'Its machine keeps stalling, so calls should go to other nodes.'}
+                  far: {type: boolean, description: 'It is outside the leading region, so calls should go to a node that is not. Absent if no regions are listed.'}
                   threads: {type: integer, description: How many streams it can work on at once.}
                   gateways:
                     type: array
@@ -1115,6 +1116,34 @@ paths:
                 additionalProperties: true
                 properties:
                   node: {type: integer}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/cluster/zones/{zone}:
+    delete:
+      operationId: drainZone
+      summary: Start to drain every node of a zone (admin)
+      description: 422 `cluster_change_refused` if the zone has no node or is a listed region, or too few nodes would be left.
+      parameters:
+        - {name: zone, in: path, required: true, schema: {type: string}}
+      responses:
+        '200': {$ref: '#/components/responses/ClusterMap'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/cluster/regions:
+    post:
+      operationId: setRegions
+      summary: List the regions, and start to move replicas and leaders to match (admin)
+      description: 422 `cluster_change_refused` during an upgrade, or unless it names one zone for each replica, each with a node that has started.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [regions]
+              additionalProperties: false
+              properties:
+                regions: {type: array, maxItems: 5, items: {type: string}, description: The first that is fit leads. Empty for no regions.}
+      responses:
+        '200': {$ref: '#/components/responses/ClusterMap'}
         default: {$ref: '#/components/responses/Problem'}
   /v1/cluster/shards:
     post:
@@ -1307,6 +1336,11 @@ paths:
       operationId: getHealth
       summary: Ask whether this node has caught up and can serve
       security: []
+      parameters:
+        - name: leading
+          in: query
+          description: With any value or none, a node outside the leading region answers 503. It changes nothing if no regions are listed.
+          schema: {type: string}
       responses:
         '200':
           description: It can.
@@ -1583,6 +1617,24 @@ components:
               dependable: {$ref: '#/components/schemas/NodeIds', description: Those that count when another is to stop.}
               goal: {$ref: '#/components/schemas/NodeIds'}
               slots: {type: integer}
+        regions:
+          type: array
+          description: In their order, and then any other zone that still holds replicas. Empty if no regions are listed.
+          items:
+            type: object
+            required: [name, listed, leading, nodes, nodes_up, shards_led, if_lost, shards_at_risk]
+            properties:
+              name: {type: string}
+              listed: {type: boolean}
+              leading: {type: boolean, description: Whether callers are sent there.}
+              nodes: {type: integer}
+              nodes_up: {type: integer}
+              shards_led: {type: integer}
+              if_lost:
+                type: string
+                enum: [serves, stops, loses_payments]
+                description: What the ledger would do if the region were lost now. One that stops has lost no payment.
+              shards_at_risk: {type: array, items: {type: integer}, description: Those that might not go on without it.}
         audit:
           type: object
           required: [lag_seconds, findings]

@@ -41,6 +41,18 @@ function problems(status) {
   return all.length ? [alertBox(text.join('\n'))] : [];
 }
 
+const IF_LOST = { serves: 'The ledger goes on', stops: 'The ledger may stop', loses_payments: 'Payments may be lost' };
+
+function regions(status) {
+  const rows = (status.regions ?? []).map(region => [
+    region.name, region.listed ? (region.leading ? 'Leading' : 'Following') : 'Leaving',
+    `${number(region.nodes_up)} of ${number(region.nodes)}`, number(region.shards_led),
+    [IF_LOST[region.if_lost], region.shards_at_risk.length > 0 && ` · ${count(region.shards_at_risk.length, 'shard')} at risk`]]);
+  return rows.length
+    ? [card('Regions', muted('the first that is fit leads'), table(['Region', 'Role', '>Nodes up', '>Shards led', 'If it is lost now'], rows))]
+    : [];
+}
+
 function charts() {
   return [
     card('Throughput', legend([['first', 'payments per second']]),
@@ -90,8 +102,8 @@ export async function overviewPage(signal) {
     tileRow.replaceChildren(...tiles(status));
     chartRow.replaceChildren(...charts());
     const layout = JSON.stringify([status.nodes.map(node => [node.id, node.state, node.zone, node.url]),
-      status.shards.map(shard => [shard.id, shard.leader, shard.replicas, shard.caught_up])]);
-    if (layout !== drawn) map.replaceChildren(clusterMap(status));
+      status.shards.map(shard => [shard.id, shard.leader, shard.replicas, shard.caught_up]), status.regions]);
+    if (layout !== drawn) map.replaceChildren(...regions(status), clusterMap(status));
     drawn = layout;
     // A shard without a leader has no feed, and the map already says so.
     activity.refresh(status.shards).catch(() => {});

@@ -136,6 +136,21 @@ class StreamsTest {
     }
 
     @Test
+    void callsFollowTheLeadingRegionAndGoToFarNodesOnlyIfNoOtherAnswers() {
+        openStreams();
+        for (StreamingNode near : List.of(nodes.get(0), nodes.get(1))) {
+            nodes.forEach(node -> node.routes = "\"nodes\":1,\"shards\":3,\"far\":" + !node.equals(near));
+            transferUntil(client, () -> near.lines.size() == 1_000);
+        }
+        // A far node has no calls, and must still be found to have become near.
+        nodes.get(0).routes = nodes.get(1).routes;
+        transferUntil(client, () -> nodes.get(0).lines.size() > 0 && nodes.get(2).lines.isEmpty());
+        nodes.get(0).close();
+        nodes.get(1).script = line -> null;
+        transferAll("last", 300);
+    }
+
+    @Test
     void aBacklogOpensAStreamForEachThreadOfANode() {
         nodes.forEach(node -> node.routes = "\"nodes\":3,\"shards\":3,\"threads\":2");
         openStreams();

@@ -292,4 +292,15 @@ class ApiTest {
         assertThat(node.call("GET", "/health", "").status()).isEqualTo(200);
         assertThat(node.call("GET", "/openapi.yaml", "").body()).startsWith("openapi:");
     }
+
+    @Test
+    void onlyACheckForTheLeadingRegionFailsOnAFarNode() {
+        assertThat(node.call("GET", "/health?leading", "").status()).isEqualTo(200);
+        node.far = true;
+        for (String query : List.of("?leading", "?leading=true", "?from=haproxy&leading"))
+            assertThat(node.call("GET", "/health" + query, "").status()).isEqualTo(503);
+        assertThat(node.call("OPTIONS", "/health?leading", "").status()).isEqualTo(503);
+        for (String query : List.of("", "?misleading"))
+            assertThat(node.call("GET", "/health" + query, "").status()).isEqualTo(200);
+    }
 }

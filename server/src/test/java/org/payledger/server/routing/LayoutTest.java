@@ -48,6 +48,20 @@ final class LayoutTest {
     }
 
     @Test
+    void onlyTheLeadingRegionRelaysAndSweepsForItself() {
+        var stretched = new Layout(
+                IntStream.range(0, NODES)
+                        .mapToObj(node -> new Layout.Node(node, "zone-" + node % 3, node / 3, node % 3 != 0)).toList(),
+                List.of(List.of(0, 1, 2), List.of(3, 4, 5)), List.of(List.of(6), List.of(9)));
+        processes.forEach(process -> process.routeBy(stretched::grid));
+        callLeaders(IntStream.range(0, NODES).filter(node -> node % 3 == 0).boxed().toList(), ofMillis(200));
+        assertThat(answers).isNotEmpty().allMatch(answer -> IntStream.of(answer.via()).allMatch(node -> node % 3 == 0));
+        for (int turn = 0; turn < NODES; turn++)
+            assertThat(stretched.sweepers(0, turn * Layout.TURN_MICROS)).allMatch(node -> node % 3 == 0);
+        assertThat(stretched.sweepsAlone(1)).isTrue();
+    }
+
+    @Test
     void aGatewayCallsEveryLeaderDirectly() {
         callLeaders(GATEWAYS, ofMillis(100));
         assertThat(answers).hasSize(64).allMatch(answer -> answer.via().length == 0);

@@ -52,6 +52,23 @@ class InitCommandTest {
     }
 
     @Test
+    void regionsOrderEveryShardAndKeepHistoryOnTheNodes() throws IOException {
+        assertThat(init(dir, "--regions y,z,x --archive s3://ledger/prod --shards 2 a.example@x b.example@y c.example@z")
+                .out()).contains("each of the regions y, z, x");
+        ClusterMap map = Maps.read(new ClusterDirectory(dir).node(0).firstMap());
+        assertThat(map.placements()).hasSize(2).allMatch(shard -> shard.goal().equals(List.of(1, 2, 0)));
+        assertThat(map.archive()).isNotNull().extracting(archive -> archive.daysOnNodes()).isNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', value = {"one,two,four|no node is in the region four", "one,two|which --regions lacks",
+            "one,two,three,one|so list 3 regions", "one,,two|with commas between them"})
+    void regionsThatDoNotFitTheNodesWriteNothing(String regions, String message) {
+        assertThat(init(dir, "--regions " + regions + " " + MACHINES).err()).contains(message);
+        assertThat(dir).isEmptyDirectory();
+    }
+
+    @Test
     void warnsOfAMajorityInOneZone() {
         assertThat(init(dir.resolve("two"), "--archive none a.example@x b.example@x c.example@y").out())
                 .contains("Warning: One zone holds most replicas of the shards [0]");
