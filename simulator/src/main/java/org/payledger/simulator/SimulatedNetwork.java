@@ -113,7 +113,8 @@ public final class SimulatedNetwork {
             @Override
             public CompletableFuture<Connection> dial(int loop, int node, boolean bulk) {
                 var result = new CompletableFuture<Connection>();
-                scheduler.after(3 * delay(process.machine().number(), node), () -> connect(process, loop, node, bulk, result));
+                scheduler.after(3 * delay(process.machine().number(), node),
+                        () -> connect(process, loop, node, bulk, result));
                 return result;
             }
 

@@ -217,7 +217,8 @@ final class Nodes {
 
     private long load(int index, Set<URI> avoided) {
         State state = state(urls.get(index));
-        return state.attempts + (far.contains(urls.get(index)) ? FAR : 0) + (state.failed || isSilent(state) ? UNWELL : 0) + (isResting(state) ? RESTING : 0)
+        return state.attempts + (far.contains(urls.get(index)) ? FAR : 0)
+                + (state.failed || isSilent(state) ? UNWELL : 0) + (isResting(state) ? RESTING : 0)
                 + (avoided.contains(urls.get(index)) ? AVOIDED : 0);
     }
 

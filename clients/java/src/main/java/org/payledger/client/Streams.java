@@ -278,7 +278,8 @@ final class Streams {
         List<JsonNode> led = open.stream().map(stream -> stream.routes().path("slots")).toList();
         List<URI> far = open.stream().filter(Stream::isFar).map(stream -> stream.node).toList();
         transport.nodes().setFar(far);
-        boolean mostLead = 4 * led.stream().filter(slots -> !slots.isEmpty()).count() >= 3L * (open.size() - far.size());
+        boolean mostLead = 4 * led.stream().filter(slots -> !slots.isEmpty()).count() >= 3L
+                * (open.size() - far.size());
         if (!mostLead || !toGateways.isEmpty()) led = List.of();
         open.addAll(toGateways);
         boolean first = destinations.streams().isEmpty() && !open.isEmpty();

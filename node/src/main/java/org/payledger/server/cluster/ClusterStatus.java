@@ -89,12 +89,14 @@ public record ClusterStatus(String version, int clusterVersion, int node, long m
                 openExceptions, traffic, audit, ArchiveStatus.NONE, problems,
                 Stream.of(Finalization.toDo(map, reports, known).stream(), resending(known), uncheckedClocks(known),
                         unevenHealing(reports),
-                        slowMachines(reports), ZoneSpread.toDo(map).stream(), awaitedZones(map, byNode), RegionStatus.toDo(map))
+                        slowMachines(reports), ZoneSpread.toDo(map).stream(), awaitedZones(map, byNode),
+                        RegionStatus.toDo(map))
                         .flatMap(steps -> steps).toList());
     }
 
     ClusterStatus withArchive(ArchiveStatus.Survey found) {
-        return new ClusterStatus(version, clusterVersion, node, mapVersion, settled, nodes, shards, regions, openExceptions,
+        return new ClusterStatus(version, clusterVersion, node, mapVersion, settled, nodes, shards, regions,
+                openExceptions,
                 traffic,
                 audit, found.status(), Stream.concat(problems.stream(), found.problems().stream()).toList(), toDo);
     }

@@ -51,7 +51,8 @@ public record LeaderRoutes(ClusterContext node, Hosts hosts, int threads) {
         ClusterMap map = node.maps().current();
         SlotMap slots = map.slots();
         List<Slots> led = slotsIn(Phase.LEADING, slots);
-        return new Led((int) map.present().stream().filter(member -> !map.isFar(member.id())).count(), slots.shards(), led,
+        return new Led((int) map.present().stream().filter(member -> !map.isFar(member.id())).count(), slots.shards(),
+                led,
                 led.isEmpty() ? slotsIn(Phase.FOLLOWING, slots) : List.of(), map.cluster(), map.version(),
                 map.member(node.self()).url(), slots.shards() > MOST_GATEWAYS ? List.of() : gateways(map),
                 node.gossip().isTooSlowForCallers(), threads, map.regions() == null ? null : isFar(node, hosts));

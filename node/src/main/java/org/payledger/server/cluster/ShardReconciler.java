@@ -179,7 +179,8 @@ final class ShardReconciler {
         node.gossip().pingAnew(heir);
         stepByLatestMap(map -> Step.next(map, shard, node.self(), replica.status().members(),
                 node.gossip()::isAnswering, other -> other == heir || node.gossip().isFitToLead(other, shard),
-                other -> other == heir || isUncompared(other), node.gossip()::hasJustReturned).filter(Step.Remove.class::isInstance));
+                other -> other == heir || isUncompared(other), node.gossip()::hasJustReturned)
+                .filter(Step.Remove.class::isInstance));
     }
 
     private boolean isUncompared(int voter) {

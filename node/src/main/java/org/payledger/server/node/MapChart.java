@@ -64,7 +64,8 @@ public final class MapChart implements Routing.Chart {
     private static Drawn draw(ClusterMap map) {
         return new Drawn(map.version(),
                 new Layout(map.members().stream().filter(node -> node.state() == Member.State.ACTIVE)
-                        .map(node -> new Layout.Node(node.id(), node.zone(), node.cell(), map.isFar(node.id()))).toList(),
+                        .map(node -> new Layout.Node(node.id(), node.zone(), node.cell(), map.isFar(node.id())))
+                        .toList(),
                         map.leadersFirst(), map.gateways()));
     }
 }

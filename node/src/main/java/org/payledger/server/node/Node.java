@@ -119,7 +119,8 @@ public final class Node {
         var digests = new DigestExchange(network, maps.current().replicas());
         hosts = new Hosts(environment.directory(),
                 Consensus.start(environment.consensus(), network, loops,
-                        new MapRoster(network.self(), maps, environment.directory(), this::cluster, this::savedMapVersion,
+                        new MapRoster(network.self(), maps, environment.directory(), this::cluster,
+                                this::savedMapVersion,
                                 this::archiver)),
                 environment.storage(), new NodeClock(clock, maps, firstTime),
                 maps::clusterVersion, loops, digests, RowProof::new,

@@ -163,7 +163,8 @@ public final class Server implements AutoCloseable {
         var balancers = Balancers.of(registry);
         var stalls = keep(new Stalls(first, node.cluster().gossip(), this::releaseCallers));
         api = keep(ApiServer.start(new ApiServer.Options(listener, loop -> node.gatewayOn(NettyLoop.of(loop)),
-                checker -> balancers.checked(checker, isHealthy() && !stalls.turnCallersAway()), node::isFar, registry, clusterTime,
+                checker -> balancers.checked(checker, isHealthy() && !stalls.turnCallersAway()), node::isFar, registry,
+                clusterTime,
                 config.apiKeyHash(), config.webhookSecrets(), directory.apiKeys(),
                 new KeySite(node.cluster(), census, node.archiver(), directory, config.peerSecret())),
                 routes));

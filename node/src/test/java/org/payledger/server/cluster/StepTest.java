@@ -225,7 +225,8 @@ class StepTest {
         List<Integer> voters = List.of(0, 1, 3, 4);
         ClusterMap map = SIX.with(0, new Placement(voters, null, List.of(0, 3, 4)));
         assertThat(Step.next(map, 0, 0, voters, _ -> true, _ -> true, node -> node >= 3, _ -> false)).isEmpty();
-        assertThat(Step.next(map, 0, 0, voters, _ -> true, _ -> true, node -> node == 4, _ -> false)).contains(new Step.Remove(1));
+        assertThat(Step.next(map, 0, 0, voters, _ -> true, _ -> true, node -> node == 4, _ -> false))
+                .contains(new Step.Remove(1));
     }
 
     /** Node 2 is lost, and node 5 of its zone does not answer either. */

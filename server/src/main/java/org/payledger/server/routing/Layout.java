@@ -43,7 +43,8 @@ public final class Layout {
      * @param gateways each shard's, or nothing
      */
     public Layout(List<Node> active, List<List<Integer>> goals, List<List<Integer>> gateways) {
-        List<Integer> nodes = active.stream().sorted(Comparator.comparing(Node::far).thenComparingInt(Node::cell).thenComparing(Node::zone))
+        List<Integer> nodes = active.stream()
+                .sorted(Comparator.comparing(Node::far).thenComparingInt(Node::cell).thenComparing(Node::zone))
                 .map(Node::id).toList();
         far = active.stream().filter(Node::far).map(Node::id).collect(Collectors.toSet());
         List<Integer> near = far.size() == nodes.size() ? nodes : nodes.subList(0, nodes.size() - far.size());

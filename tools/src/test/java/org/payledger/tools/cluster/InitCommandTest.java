@@ -53,8 +53,10 @@ class InitCommandTest {
 
     @Test
     void regionsOrderEveryShardAndKeepHistoryOnTheNodes() throws IOException {
-        assertThat(init(dir, "--regions y,z,x --archive s3://ledger/prod --shards 2 a.example@x b.example@y c.example@z")
-                .out()).contains("each of the regions y, z, x");
+        assertThat(
+                init(dir, "--regions y,z,x --archive s3://ledger/prod --shards 2 a.example@x b.example@y c.example@z")
+                        .out())
+                .contains("each of the regions y, z, x");
         ClusterMap map = Maps.read(new ClusterDirectory(dir).node(0).firstMap());
         assertThat(map.placements()).hasSize(2).allMatch(shard -> shard.goal().equals(List.of(1, 2, 0)));
         assertThat(map.archive()).isNotNull().extracting(archive -> archive.daysOnNodes()).isNull();
