@@ -26,6 +26,7 @@ import org.payledger.tools.chaos.load.Recorder;
 final class Callers implements Caller {
     private static final Reply REFUSED = Reply.none("the connection was refused");
     private static final Reply TIMED_OUT = Reply.none("timed out");
+    private static final Duration LONGEST_LIST = Duration.ofMinutes(10);
     /** They take a few seconds. */
     private static final int ATTEMPTS_BEFORE_VOID = 16;
     static final int ATTEMPTS_BEFORE_THE_OPERATOR = 3;
@@ -160,12 +161,23 @@ final class Callers implements Caller {
 
     void awaitAnswers() {
         try {
+            if (ledger.isStretched()) awaitEachPage();
             ledger.demand("every answer", () -> open.isEmpty() && stepsToCome == 0);
         } catch (AssertionError e) {
             open.stream().limit(3)
                     .forEach(call -> e.addSuppressed(
                             new AssertionError("unanswered: " + call.operation + ", after " + call.lastAnswer)));
             throw e;
+        }
+    }
+
+    /** Across regions, a list that is read a row at a time takes minutes. Each of its requests still has the usual time. */
+    private void awaitEachPage() {
+        long end = scheduler.nowNanos() + LONGEST_LIST.toNanos();
+        while (scheduler.nowNanos() < end
+                && open.stream().anyMatch(call -> call.operation instanceof Operation.ReadPage)) {
+            List<Call> waiting = List.copyOf(open);
+            ledger.demand("the answers so far", () -> waiting.stream().noneMatch(open::contains));
         }
     }
 

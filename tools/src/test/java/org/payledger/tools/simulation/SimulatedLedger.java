@@ -64,4 +64,9 @@ interface SimulatedLedger {
     default boolean mayHaveLeapt() {
         return true;
     }
+
+    /** Whether its nodes are in regions that are far apart. */
+    default boolean isStretched() {
+        return false;
+    }
 }

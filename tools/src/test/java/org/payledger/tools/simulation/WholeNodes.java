@@ -29,6 +29,11 @@ record WholeNodes(Cluster cluster) implements SimulatedLedger {
             JSON.writeValueAsBytes(new Views.Problem("overloaded", true)));
 
     @Override
+    public boolean isStretched() {
+        return cluster.plan.stretched();
+    }
+
+    @Override
     public Scheduler scheduler() {
         return cluster.scheduler;
     }
