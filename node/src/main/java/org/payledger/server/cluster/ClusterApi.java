@@ -64,7 +64,9 @@ public final class ClusterApi {
             List<String> order = body.strings("regions");
             if (order.size() > MAX_REGIONS || order.stream().anyMatch(zone -> zone.length() > MAX_ZONE_LENGTH))
                 throw body.invalid("regions", "must be the names of 3 or 5 zones, or be empty");
-            return changeIfRoom(Act.by(request.actor(), "cluster.set_regions", order.isEmpty() ? "none" : String.join(",", order)), map -> map.withRegions(order));
+            return changeIfRoom(
+                    Act.by(request.actor(), "cluster.set_regions", order.isEmpty() ? "none" : String.join(",", order)),
+                    map -> map.withRegions(order));
         });
         routes.post("/v1/cluster/shards", Permission.ADMIN, request -> {
             int count = (int) request.fields("count").integer("count", 1, ClusterMap.MAX_SHARDS);
