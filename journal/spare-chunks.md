@@ -9,7 +9,8 @@
 | Each chunk repeats the entries of the one before | Not built. It saves the second PUT, but needs a new format, leaves the newest chunk with one copy, and could never lie in a second location |
 | **A whole copy, as [volumes have](spare-volumes.md)** | Chosen. `shard-N/` has its spares in `spare-N/`, and `Folder.spares` alone says so, for both |
 
-**The first copy still decides who writes.** A leader creates it, and then the spare with the same bytes. One that finds the name taken copies what is there. So a leader that dies in between leaves one copy, for up to a minute after the next leader begins.
+**The first copy still decides who writes.** A leader creates it, and then the spare with the same bytes. One that finds the name taken copies what is there. So a leader that dies in between leaves one copy, until the next leader begins. That one
+[writes the spare before it goes on](bugs/late-spare-replaces-a-chunk.md).
 
 **A lost first copy frees its name.** A deposed leader could then write a chunk of another length there, after which the next chunk's name would no longer follow. So a writer that finds another sound spare puts that back,
 and goes on after it. The check does the same (`ArchiveRepairTest.aLateWriterDoesNotPutAnotherChunkInPlaceOfOneWhoseSpareIsLeft`).

@@ -4,10 +4,8 @@
 
 **Cause.** The spare was read only if the first copy was missing, cold, or failed its checksum.
 
-**Fix.** `Folder.readEither` tries the spare after any failure. The error still does not count as damage, since an outage gives the same one. So nothing mends that copy.
+**Fix.** `Folder.readEither` tries the spare after any failure. The error still does not count as damage, since an outage gives the same one. [A later fix](unreadable-chunk-copy-is-never-mended.md) mends that copy.
 
 **Test.** `FolderTest`.
 
 **Cost.** During an outage, such a read fails only after two calls.
-
-**Still open.** The leader's check stops at such a copy without a word (`ChunkCopiesTest.aCopyThatGivesAReadErrorIsMended`). Overwriting it needs a way to tell a bad sector from an outage, above all for a spare, which is right where the copies differ. No fix was tried.

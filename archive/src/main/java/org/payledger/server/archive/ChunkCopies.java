@@ -18,7 +18,8 @@ import org.slf4j.LoggerFactory;
  * The chunks of one stretch, in both their copies. A chunk exists while either copy does, and is sound while either is.
  *
  * <p>Whoever finds the name of a lost first copy free may write a chunk of another length there. The log goes on after the
- * earlier one, so where two sound copies differ, the spare is right.
+ * earlier one, so where two sound copies differ, the spare is right. For that to hold, no writer goes on after a chunk before
+ * it has a spare.
  */
 record ChunkCopies(Folder folder, String cluster, int shard) {
     /** How a chunk's copies are listed. */
@@ -41,11 +42,7 @@ record ChunkCopies(Folder folder, String cluster, int shard) {
     }
 
     Chunk.Head head(long first) throws IOException {
-        return readRight(copy -> {
-            byte[] start = copy.read(Chunk.nameOf(first), 0, Chunk.HEAD_BYTES);
-            boolean isLonger = start.length == Chunk.HEAD_BYTES && Chunk.bodyStart(start) > start.length;
-            return open(copy, first, isLonger ? copy.read(Chunk.nameOf(first)) : start).head;
-        });
+        return readRight(copy -> headIn(copy, first));
     }
 
     List<LogEntry> entries(long first) throws IOException {
@@ -56,27 +53,34 @@ record ChunkCopies(Folder folder, String cluster, int shard) {
     Chunk.Head add(Chunk chunk, boolean keepsSpares) throws IOException {
         long first = chunk.head.first();
         String name = Chunk.nameOf(first);
-        Chunk held = folder.create(name, chunk.bytes) ? chunk : soundIn(folder, first);
-        if (held == null) return head(first);
-        if (!keepsSpares || folder.spares().create(name, held.bytes)) return held.head;
-        Chunk spare = soundIn(folder.spares(), first);
-        if (spare == null || Arrays.equals(spare.bytes, held.bytes)) return held.head;
-        folder.delete(name);
-        folder.create(name, spare.bytes);
-        return spare.head;
+        Chunk held = chunk;
+        try {
+            if (!folder.create(name, chunk.bytes)) held = folder.readEither(copy -> whole(copy, first));
+        } catch (BadObject _) {
+            return head(first);
+        }
+        return keepsSpares ? addSpare(held) : held.head;
+    }
+
+    /** The head after which a writer may go on. It first gives the chunk its spare, so that no late write can give it another. */
+    Chunk.Head settle(long first) throws IOException {
+        Chunk.Head spare = ifSound(folder.spares(), copy -> headIn(copy, first));
+        if (spare != null) return spare;
+        Chunk only = ifSound(folder, copy -> whole(copy, first));
+        return only == null ? head(first) : addSpare(only);
     }
 
     /** Reads both copies whole, and mends either from the other. It throws {@link BadObject} if both are bad. */
     Chunk.Head mend(long first, boolean keepsSpares, Path scratch) throws IOException {
         String name = Chunk.nameOf(first);
-        Chunk spare = soundIn(folder.spares(), first);
+        Chunk spare = ifSound(folder.spares(), copy -> whole(copy, first));
         if (spare == null) {
             Chunk only = folder.readEither(copy -> whole(copy, first));
-            if (keepsSpares) folder.spares().put(name, only.bytes, scratch);
+            if (keepsSpares && mayReplaceSpare(only)) folder.spares().put(name, only.bytes, scratch);
             return only.head;
         }
-        if (!Arrays.equals(folder.held(name), spare.bytes)) {
-            LOG.error("{} is missing or damaged, and is copied from its spare", folder.describe(name));
+        if (!Arrays.equals(ifSound(folder, copy -> copy.read(name)), spare.bytes)) {
+            LOG.error("{} is missing, damaged or unreadable, and is copied from its spare", folder.describe(name));
             folder.put(name, spare.bytes, scratch);
         }
         return spare.head;
@@ -103,12 +107,45 @@ record ChunkCopies(Folder folder, String cluster, int shard) {
                 .toList();
     }
 
-    private @Nullable Chunk soundIn(Folder copy, long first) throws IOException {
+    private Chunk.Head addSpare(Chunk held) throws IOException {
+        long first = held.head.first();
+        String name = Chunk.nameOf(first);
+        if (folder.spares().create(name, held.bytes)) return held.head;
+        Chunk spare = ifSound(folder.spares(), copy -> whole(copy, first));
+        if (spare == null || Arrays.equals(spare.bytes, held.bytes)) return held.head;
+        folder.delete(name);
+        folder.create(name, spare.bytes);
+        return spare.head;
+    }
+
+    /** One that gives a read error may yet be sound and right, unless the log goes on after the first copy. */
+    private boolean mayReplaceSpare(Chunk only) throws IOException {
         try {
-            return whole(copy, first);
+            whole(folder.spares(), only.head.first());
+            return false;
         } catch (BadObject _) {
-            return null;
+            return true;
+        } catch (IOException _) {
+            long next = only.head.last() + 1;
+            return !list(next, next + 1).isEmpty();
         }
+    }
+
+    /** Null if the copy is missing or damaged, or fails twice. That may be a bad sector or an outage, so it proves no damage. */
+    private static <T> @Nullable T ifSound(Folder copy, Folder.Reading<T> reading) {
+        for (int triesLeft = 1;; triesLeft--) {
+            try {
+                return reading.from(copy);
+            } catch (IOException e) {
+                if (e instanceof BadObject || triesLeft == 0) return null;
+            }
+        }
+    }
+
+    private Chunk.Head headIn(Folder copy, long first) throws IOException {
+        byte[] start = copy.read(Chunk.nameOf(first), 0, Chunk.HEAD_BYTES);
+        boolean isLonger = start.length == Chunk.HEAD_BYTES && Chunk.bodyStart(start) > start.length;
+        return open(copy, first, isLonger ? copy.read(Chunk.nameOf(first)) : start).head;
     }
 
     private Chunk whole(Folder copy, long first) throws IOException {

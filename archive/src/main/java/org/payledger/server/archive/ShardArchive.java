@@ -40,6 +40,19 @@ public record ShardArchive(ClusterArchive cluster, int shard) {
         return extents;
     }
 
+    /** The same for a writer of spares, which may then go on after the last chunk of any stretch in its lineage. */
+    public List<Extent> surveyToAppend(LogMark own) throws IOException {
+        List<Extent> extents = new ArrayList<>();
+        for (Extent extent : survey()) {
+            Stretch stretch = extent.stretch();
+            Chunk.Head last = extent.last();
+            extents.add(last == null || extent.damage() != null || !stretch.isInLineageOf(own)
+                    ? extent
+                    : new Extent(stretch, extent.checkpoints(), log(stretch).settle(last.first()), null));
+        }
+        return extents;
+    }
+
     /** The last chunk of each stretch. They stay the same only while nobody uploads. */
     public List<Chunk.Head> ends() throws IOException {
         return survey().stream().flatMap(extent -> Stream.ofNullable(extent.last())).toList();

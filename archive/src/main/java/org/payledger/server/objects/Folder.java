@@ -96,11 +96,20 @@ public record Folder(ObjectStore store, String path) {
      * @param scratch a file that it may write and delete
      */
     public void put(String name, byte[] bytes, Path scratch) throws IOException {
-        if (create(name, bytes) || Arrays.equals(held(name), bytes)) return;
+        if (create(name, bytes) || holds(name, bytes)) return;
         try {
             store.upload(path + name, Files.write(scratch, bytes));
         } finally {
             Files.deleteIfExists(scratch);
+        }
+    }
+
+    /** An object on a bad sector must be replaced too. */
+    private boolean holds(String name, byte[] bytes) {
+        try {
+            return Arrays.equals(read(name), bytes);
+        } catch (IOException _) {
+            return false;
         }
     }
 

@@ -181,8 +181,10 @@ final class Shipper {
     private CompletableFuture<Tail> lookUp(Mark latest) {
         boolean isKnown = identity != null && !ranking.isOutranked() && loop.nanoTime() - surveyedNanos < SURVEY_NANOS;
         if (isKnown && tail != null) return CompletableFuture.completedFuture(tail);
-        return destination.write(found -> new Survey(found, archive.survey(),
-                host.number() == 0 ? destination.archive.revoked() : List.of(), Claims.in(destination.archive)))
+        boolean keepsSpares = maps.clusterVersion() >= Chunk.FULL_VERSION;
+        return destination
+                .write(found -> new Survey(found, keepsSpares ? archive.surveyToAppend(latest.log()) : archive.survey(),
+                        host.number() == 0 ? destination.archive.revoked() : List.of(), Claims.in(destination.archive)))
                 .thenApply(survey -> {
                     if (!survey.claims.admit(host.number(), latest.log().history()))
                         throw new Unavailable("another history has claimed the shard", false);

@@ -317,6 +317,26 @@ final class ArchiveRepairTest {
         assertThat(archive.store.read(chunk)).isEqualTo(archive.store.read(Eras.spareOf(chunk)));
     }
 
+    /** A deposed leader's first copy was lost, and its successor wrote a longer chunk there and died before the spare. */
+    @Test
+    void aSpareThatLandsLateDoesNotReplaceAChunkThatTheLogHasGoneOnFrom() throws IOException {
+        archive.depositAndShip();
+        archive.script.kill(0, 1, 2);
+        ShardArchive shard = new ClusterArchive(archive.store, archive.cluster.map().cluster()).shard(0);
+        Chunk.Head end = shard.ends().getLast();
+        String spare = Eras.spareOf(archive.store.chunks().getLast());
+        var deposed = new SimulatedStore(() -> 0);
+        new ClusterArchive(deposed, end.cluster()).shard(0).append(shard.survey().getLast().stretch(), end.first(),
+                List.of(new LogEntry(1, 9, 0, new byte[0])), end.end(), null);
+        archive.store.objects.remove(spare);
+        archive.script.start(0, 1, 2);
+        long time = archive.depositAndShip();
+
+        archive.store.create(spare, deposed.read(spare));
+
+        assertThat(archive.balanceAt(time)).isEqualTo(2);
+    }
+
     @Test
     void chunksGetSparesOnlyOnceTheUpgradeIsFinalized() throws IOException {
         try (var old = new ArchiveScript(Plan.beforeFinalizing(), 7)) {
