@@ -14,13 +14,24 @@ import org.payledger.codec.Since;
  * @param trusted whether the account is known to speak for this payment. Another may only have the same key by chance
  * @param ownFormat present if a notice in the ledger's own format named it. It is then in the payment's currency, and has no age
  * @param release of a partial capture, the refunds that were taken for the report of its rest
- * @param move present in the notice that tells a key that the charge no longer names it, or does again
+ * @param move present in the notice that tells a key that the charge no longer names it, and in any under a key that it has moved to
  */
 public record Charge(String account, String id, String currency, long amount, long captured, long created,
         boolean trusted, @Since(6) @Nullable Boolean ownFormat, @Since(7) @Nullable Release release,
         @Since(7) @Nullable Move move) {
-    /** @param time ledger time, which orders the moves of one charge */
-    public record Move(long time, boolean away) {}
+    /**
+     * @param time ledger time, which orders the moves of one charge
+     * @param conditional present in a departure which a payment that has the charge already refuses, and is not failed by
+     */
+    public record Move(long time, boolean away, @Since(8) @Nullable Boolean conditional) {
+        public Move(long time, boolean away) {
+            this(time, away, null);
+        }
+
+        public boolean isConditional() {
+            return conditional != null;
+        }
+    }
 
     public Charge(String account, String id, String currency, long amount, long captured, long created,
             boolean trusted) {

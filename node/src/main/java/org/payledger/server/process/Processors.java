@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.payledger.server.api.NotificationFilter;
 import org.payledger.server.config.HealingConfig;
 import org.payledger.server.config.NodeConfig;
 import org.payledger.server.healing.Healer;
@@ -30,7 +31,10 @@ final class Processors implements AutoCloseable {
             stripe.eventLists(host.ledger()).forEach(list -> healers.add(new Healer(list, healing, host)));
         }
         remote = healing.url() == null ? null : new Remote(healing.url(), healing.apiKey(), Duration.ZERO);
-        if (remote != null) healers.add(new Healer(new NativeEventList(remote), healing, host));
+        if (remote != null) {
+            var list = new NativeEventList(remote, NotificationFilter.of(routes), host.ledger().thread());
+            healers.add(new Healer(list, healing, host));
+        }
     }
 
     List<String> eventLists() {

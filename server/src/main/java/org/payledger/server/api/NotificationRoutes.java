@@ -9,34 +9,45 @@ import org.payledger.server.http.Fields;
 import org.payledger.server.http.Permission;
 import org.payledger.server.http.Request;
 import org.payledger.server.http.Routes;
+import org.payledger.server.routing.BackgroundGateway;
 
 /** Signed facts from the processor, singly and in batches. */
 final class NotificationRoutes {
     private static final Answer APPLIED = receipt(200, "applied");
     private static final Answer PARKED = receipt(202, "parked");
 
-    private NotificationRoutes() {}
+    private final NotificationFilter filter;
+
+    private NotificationRoutes(NotificationFilter filter) {
+        this.filter = filter;
+    }
 
     static void addTo(Routes routes, WebhookVerifier verifier) {
+        var notifications = new NotificationRoutes(NotificationFilter.of(routes));
         routes.post("/v1/notifications", Permission.PUBLIC, request -> {
             verifier.checkOf(request).run();
-            return deliver(request, request.json()).thenApply(outcome -> answer(outcome).response());
+            return notifications.deliver(request, request.json()).thenApply(outcome -> answer(outcome).response());
         });
         routes.postLarge("/v1/notifications/batch", Permission.PUBLIC,
                 request -> Batch.start(request, Preference.REPRESENTATION, verifier.checkOf(request), "notifications",
-                        NotificationRoutes::item));
+                        notifications::item));
     }
 
-    private static void item(Object element, Answers answers, int item) {
+    private void item(Object element, Answers answers, int item) {
         deliver(answers.request, Fields.item(element, "each of 'notifications'")).whenComplete(
                 (outcome, failure) -> answers.set(item, failure == null ? answer(outcome) : Answer.of(failure)));
     }
 
-    private static CompletableFuture<Delivery> deliver(Request request, Fields body) {
+    private CompletableFuture<Delivery> deliver(Request request, Fields body) {
         Notification notification = Notification.read(body);
+        if (!notification.byKey()) return deliver(request, notification);
+        return IdempotencyKey.of(notification.payment(), "'payment_key'").ifUsable(request.gateway(),
+                () -> deliver(request, notification));
+    }
+
+    private CompletableFuture<Delivery> deliver(Request request, Notification notification) {
         Gateway gateway = request.gateway();
-        if (!notification.byKey()) return notification.deliver(gateway, request::wanted);
-        return IdempotencyKey.of(notification.payment(), "'payment_key'").ifUsable(gateway,
+        return filter.around(notification, new BackgroundGateway(gateway, request.eventLoop()),
                 () -> notification.deliver(gateway, request::wanted));
     }
 

@@ -2,13 +2,17 @@ package org.payledger.server.http;
 
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 
 /** The endpoints of a server. Add them all before it starts. */
 public final class Routes {
     private final List<Route> routes = new ArrayList<>();
+    private final Map<Class<?>, Object> provided = new HashMap<>();
 
     public Routes get(String path, Permission permission, Handler handler) {
         return add(HttpMethod.GET, path, permission, Limits.BODY_BYTES, true, handler);
@@ -56,6 +60,15 @@ public final class Routes {
 
     public List<Route> all() {
         return List.copyOf(routes);
+    }
+
+    /** Leaves something for the endpoints that are added later. */
+    public <T> void provide(Class<T> type, T value) {
+        provided.put(type, value);
+    }
+
+    public <T> Optional<T> provided(Class<T> type) {
+        return Optional.ofNullable(type.cast(provided.get(type)));
     }
 
     private static Handler bare(Handler handler, String... parameters) {

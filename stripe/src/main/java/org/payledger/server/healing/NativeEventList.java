@@ -6,26 +6,31 @@ import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.gateway.notices.Delivery;
 import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Tracked;
 import org.payledger.server.api.Notification;
+import org.payledger.server.api.NotificationFilter;
 import org.payledger.server.http.Fields;
 import org.payledger.server.routing.BackgroundGateway;
 
 /**
  * A list whose events are the ledger's own notifications, as the simulated processor serves it.
  *
+ * @param thread that of the gateway which applies its events
  * @param seen null unless a sweep reads it
  * @param old whether its events are read again after days
  */
-public record NativeEventList(Remote remote, @Nullable SeenEvents seen, boolean old) implements EventList {
+public record NativeEventList(Remote remote, NotificationFilter filter, Executor thread, @Nullable SeenEvents seen,
+        boolean old) implements EventList {
     private static final String NAME = "processor";
 
-    private record Event(RawPage.Event raw, Window window, @Nullable SeenEvents seen, boolean old) implements Listed {
+    private record Event(RawPage.Event raw, Window window, NativeEventList list) implements Listed {
         @Override
         public String name() {
             return raw.name(window);
@@ -35,11 +40,13 @@ public record NativeEventList(Remote remote, @Nullable SeenEvents seen, boolean 
         public CompletableFuture<?> apply(Gateway gateway) {
             Notification notification = Notification.read(Fields.parse(raw.json()));
             long listedMicros = window.to() * 1_000_000;
-            SeenEvents known = seen;
-            if (known == null || !notification.byKey()) return notification.deliver(gateway, listedMicros);
-            Supplier<CompletableFuture<Boolean>> deliver = () -> notification.deliver(gateway, listedMicros)
+            Supplier<CompletableFuture<Delivery>> filtered = () -> list.filter.around(notification,
+                    new BackgroundGateway(gateway, list.thread), () -> notification.deliver(gateway, listedMicros));
+            SeenEvents known = list.seen;
+            if (known == null || !notification.byKey()) return filtered.get();
+            Supplier<CompletableFuture<Boolean>> deliver = () -> filtered.get()
                     .thenCompose(_ -> known.add(raw.id(), notification, window));
-            if (!old) return deliver.get();
+            if (!list.old) return deliver.get();
             // It may have had its day already. It must not wait again, or go to a later payment.
             long latestMicros = listedMicros + gateway.rules().windowMicros();
             return gateway.findByKey(notification.payment()).thenCompose(found -> {
@@ -64,13 +71,13 @@ public record NativeEventList(Remote remote, @Nullable SeenEvents seen, boolean 
         }
     }
 
-    public NativeEventList(Remote remote) {
-        this(remote, null, false);
+    public NativeEventList(Remote remote, NotificationFilter filter, Executor thread) {
+        this(remote, filter, thread, null, false);
     }
 
     @Override
     public EventList forSweep(BackgroundGateway ledger, boolean isOld) {
-        return new NativeEventList(remote, new SeenEvents(ledger, NAME), isOld);
+        return new NativeEventList(remote, filter, thread, new SeenEvents(ledger, NAME), isOld);
     }
 
     @Override
@@ -108,7 +115,7 @@ public record NativeEventList(Remote remote, @Nullable SeenEvents seen, boolean 
                     // An answer without this array is no page.
                     rest.array("data");
                     return new Page(
-                            page.events().stream().<Listed>map(raw -> new Event(raw, window, seen, old))
+                            page.events().stream().<Listed>map(raw -> new Event(raw, window, this))
                                     .toList(),
                             rest.optionalString("next_cursor"), answer.date());
                 });

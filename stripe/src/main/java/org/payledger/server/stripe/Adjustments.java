@@ -23,7 +23,7 @@ final class Adjustments {
         COUNTS,
         /** It moved nothing, or only released an amount that was never captured. */
         VOID,
-        /** More must be known of the charge first. */
+        /** More must be known of the charge first, or an operator has {@linkplain ChargeFile#closed taken it over}. */
         WAITS,
         /** Its own label names another payment, and the ledger has not heard of it. */
         ASTRAY
@@ -47,6 +47,7 @@ final class Adjustments {
     private final RefundNotes notes;
     private final boolean version6;
     private final Predicate<String> isHeldBack;
+    private final List<String> closed;
     private final Predicate<String> wouldConfirm;
 
     /** @param sent the ids of those that the ledger may have counted */
@@ -54,6 +55,7 @@ final class Adjustments {
         version6 = file.version6;
         charge = file.state;
         notes = file.notes;
+        closed = file.closed;
         List<Adjustment> all = file.all();
         Set<String> astray = file.labels.astray().stream().map(Labels.Label::object).collect(Collectors.toSet());
         boolean confirmed = file.confirmed;
@@ -137,7 +139,9 @@ final class Adjustments {
     }
 
     Verdict of(Adjustment one) {
-        return awaitsOutcome(one) ? Verdict.WAITS : byItself(one);
+        if (awaitsOutcome(one)) return Verdict.WAITS;
+        Verdict verdict = byItself(one);
+        return verdict == Verdict.COUNTS && closed.contains(one.id()) ? Verdict.WAITS : verdict;
     }
 
     /** Whether it would count, if its charge {@linkplain ChargeState#hasOutcome had an outcome}. */

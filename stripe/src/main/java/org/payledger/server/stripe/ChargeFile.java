@@ -90,6 +90,8 @@ final class ChargeFile {
     final List<String> listed;
     /** The exceptions that no longer hold, the latest first. A withdrawal may be lost, so each event repeats it. */
     List<String> settled;
+    /** The refunds and disputes whose exceptions an operator closed before a notification named the charge. They may have been booked by hand. */
+    List<String> closed;
     Moves moves;
     Labels labels;
 
@@ -111,6 +113,7 @@ final class ChargeFile {
         notes = margin.notes();
         moves = margin.moves();
         settled = margin.settled();
+        closed = Objects.requireNonNullElse(margin.closed(), List.of());
         labels = Objects.requireNonNullElse(margin.labels(), Labels.NONE);
         entries = new ArrayList<>(stored.entries);
         entries.removeIf(Margin::isIn);
@@ -121,7 +124,7 @@ final class ChargeFile {
     /** An entry past the limit is delivered or listed as an exception by its own event, and is then forgotten. */
     Stored stored() {
         var margin = new Margin(notes.stored(), List.of(), settled.stream().limit(MAX_ENTRIES).toList(), moves,
-                labels.stored());
+                labels.stored(), closed.isEmpty() ? null : closed);
         return new Stored(FORMAT, name, payment, vouched, fetched, state,
                 Stream.concat(margin.entry().stream(), entries.stream().limit(MAX_ENTRIES)).toList(),
                 listed.stream().limit(MAX_LISTED).toList());
@@ -234,13 +237,13 @@ final class ChargeFile {
     }
 
     /** The name that the charge has now does not vouch for it under that key. */
-    Notice failureUnderLeftKey(boolean version7, long now) {
+    Notice failureUnderLeftKey(Charge.@Nullable Move move) {
         String currency = state.currency().isEmpty() ? all().getFirst().currency() : state.currency();
         Charge charge = charge(currency, false);
-        return new Notice.Failed(version7 ? charge.with(new Charge.Move(now, true)) : charge);
+        return new Notice.Failed(move == null ? charge : charge.with(move));
     }
 
-    /** Takes that failure back, under a key that the charge names again. */
+    /** Takes that failure back, under a key that the charge names again. From version 8, each notice does. */
     Optional<Notice> returnToKey(long now) {
         return state.notice(charge(state.currency()).with(new Charge.Move(now, false)));
     }
@@ -285,6 +288,13 @@ final class ChargeFile {
         if (entries.isEmpty()) return List.of();
         Adjustments verdicts = adjustments();
         return owed().stream().filter(one -> name == null || verdicts.of(one) == Verdict.WAITS).toList();
+    }
+
+    /** Whether a refund or a dispute waits for the charge to be named, or is on its way to the ledger. */
+    boolean awaitsPayment() {
+        return name == null
+                ? !owed().isEmpty()
+                : owed().stream().anyMatch(one -> adjustments().of(one) == Verdict.COUNTS);
     }
 
     MissingRefunds missingRefunds() {
@@ -414,7 +424,10 @@ final class ChargeFile {
     }
 
     private Charge charge(String currency) {
-        return charge(currency, vouched);
+        Charge charge = charge(currency, vouched);
+        Long generation = moves.generation();
+        boolean byKey = payment.isEmpty() && name != null && name.byKey();
+        return byKey && generation != null ? charge.with(new Charge.Move(generation, false)) : charge;
     }
 
     private Charge charge(String currency, boolean trusted) {

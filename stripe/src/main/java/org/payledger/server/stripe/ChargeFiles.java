@@ -91,6 +91,10 @@ final class ChargeFiles {
         return new OpenFile(ledger, account, charge, charge.isEmpty() ? null : new IndexRow(ledger, account, charge));
     }
 
+    Leads leads(BackgroundGateway ledger, String charge) {
+        return new Leads(new IndexRow(ledger, Leads.ACCOUNT, charge));
+    }
+
     private int shards(BackgroundGateway ledger) {
         if (shards == 0) {
             Register first = ledger.call(gateway -> gateway.register(SHARDS)).join();

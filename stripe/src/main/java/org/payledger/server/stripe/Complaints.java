@@ -121,7 +121,7 @@ record Complaints(boolean ignoreUnnamed, Supplier<List<Fact>> requests, boolean 
                 + " in all, and the events of some have not come";
     }
 
-    private static String waiting(Adjustment one) {
+    static String waiting(Adjustment one) {
         return one.describe() + WAITS;
     }
 

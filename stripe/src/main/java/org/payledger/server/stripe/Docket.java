@@ -7,6 +7,7 @@ import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Charge;
 import org.payledger.server.http.Problem;
 import org.payledger.server.routing.BackgroundGateway;
@@ -27,6 +28,14 @@ record Docket(BackgroundGateway ledger, ChargeFiles files, boolean ignoreUnnamed
     List<String> complaints(ChargeFile file) {
         return new Complaints(ignoreUnnamed, () -> Recollection.requests(new Naming(ledger, file).view()),
                 requestsOutliveCharges).of(file);
+    }
+
+    /** Withdraws the exceptions of what waits for a charge's name, and returns the ids of those that an operator had closed. */
+    List<String> takeWaiting(ChargeFile file) {
+        return file.waiting().stream().filter(one -> file.listed.contains(Complaints.waiting(one)))
+                .filter(one -> ledger.call(gateway -> gateway.notices.withdrawOrFindClosed(Case.Kind.UNMATCHED, file.id,
+                        Complaints.waiting(one))).join())
+                .map(Adjustment::id).distinct().limit(ChargeFile.MAX_ENTRIES).toList();
     }
 
     /**

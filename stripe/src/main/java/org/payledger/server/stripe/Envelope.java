@@ -48,6 +48,11 @@ record Envelope(String name, String type, String account, String context, boolea
                 idOf(event.path("request")), event.at("/data/previous_attributes"));
     }
 
+    /** For following a charge's file when Stripe has sent nothing. */
+    static Envelope ofNoEvent(String account, long time) {
+        return new Envelope("notification", "", account, "", true, time, "", MissingNode.getInstance());
+    }
+
     /** Without the prefix of a thin event. */
     static String typeOf(JsonNode event) {
         return THIN.matcher(event.path("type").stringValue("")).replaceFirst("");

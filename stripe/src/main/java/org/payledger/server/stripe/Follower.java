@@ -32,6 +32,11 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
         for (int attempt = 0; attempt < Docket.ATTEMPTS; attempt++) {
             OpenFile opened = files.open(ledger, event, sighting.charge());
             ChargeFile file = opened.file;
+            if (file.moves.target() != null) {
+                new Naming(ledger, file).decideMove(event);
+                opened.save();
+                continue;
+            }
             if (sighting.endsIntentThatLeft(file, new Naming(ledger, file)::meansNone))
                 return follow(sighting.withoutCharge());
             agrees &= new Naming(ledger, file).heedCancellation(sighting);
@@ -50,12 +55,14 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
             agrees &= lookUp(file, naming, sighting);
             if (opened.mayHaveGoneBack() && (file.hasUnsentRelease() || !file.labels.astray().isEmpty()))
                 new Recollection(ledger, naming, file).recallSent();
-            List<Notice> notices = file.send(version7);
+            boolean moving = file.moves.target() != null;
+            List<Notice> notices = moving ? List.of() : file.send(version7);
             // Of two nodes that have asked Stripe at once, the second to save must ask again.
             Saving saving = opened.save(file.stored(), notices, asked);
-            if (saving == Saving.OVERTAKEN) continue;
+            if (saving == Saving.OVERTAKEN || moving || hasMissedItsNotification(file)) continue;
 
-            agrees &= naming.finishMove(event, version7);
+            agrees &= naming.finishMove(event, version7,
+                    () -> opened.save(file.stored(), List.of(), true) != Saving.OVERTAKEN);
             Result result = deliver(file, naming, notices, saving);
             if (new Recollection(ledger, naming, file).recallRecordedRest()) {
                 opened.save();
@@ -74,6 +81,17 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
             return agrees && complaints.isEmpty() ? result : Result.EXCEPTION;
         }
         throw Docket.contended();
+    }
+
+    /** Call it once the file is saved. A notification that has come since the search may have found nothing waiting. */
+    private boolean hasMissedItsNotification(ChargeFile file) {
+        if (file.name != null || file.id.isEmpty() || !file.awaitsPayment() || !hasVersion8()) return false;
+        return (!file.account.isEmpty() && !files.leads(ledger, file.id).addAccount(file.account))
+                || new KnownCharges(ledger).nameOf(file, files).isPresent();
+    }
+
+    private boolean hasVersion8() {
+        return ledger.gateway().clusterVersion() >= Gateway.VERSION_8;
     }
 
     /** An event about a refund that has come back only causes a fetch. Returns whether Stripe gave the refund. */
@@ -126,8 +144,11 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
                         .forEach(refund -> file.learn(refund.id(), Nature.RELEASE));
             }
         }
-        if (file.name == null && !file.id.isEmpty() && (adjusts || moved || file.state.failed()))
-            agrees &= naming.add(new KnownCharges(ledger).nameOf(file).orElse(null));
+        if (file.name == null && !file.id.isEmpty() && (adjusts || moved || file.state.failed())) {
+            PaymentName known = new KnownCharges(ledger).nameOf(file, files).orElse(null);
+            if (known != null && hasVersion8()) file.closed = docket().takeWaiting(file);
+            agrees &= naming.add(known);
+        }
         file.labels = file.labels.judged(naming::allows);
         if (file.name == null || file.isUntouched()) return agrees;
         var recollection = new Recollection(ledger, naming, file);

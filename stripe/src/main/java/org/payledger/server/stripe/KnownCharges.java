@@ -3,6 +3,8 @@ package org.payledger.server.stripe;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.calls.Page;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Charge;
@@ -22,22 +24,43 @@ record KnownCharges(BackgroundGateway ledger) {
                 .flatMap(page -> page.orElseThrow().data().stream());
     }
 
-    /** What stands in for a missing label: the id of the only Stripe payment in its currency that the charge is of. */
-    Optional<PaymentName> nameOf(ChargeFile file) {
+    /**
+     * What stands in for a missing label: the id of the only Stripe sale in its currency that a notification has told of the
+     * charge, or is about to. If there is none, it is an unpaid key under which such a notification waits.
+     */
+    Optional<PaymentName> nameOf(ChargeFile file, ChargeFiles files) {
         String currency = Stream.concat(Stream.of(file.state.currency()), file.all().stream().map(Adjustment::currency))
                 .filter(code -> !code.isEmpty()).findFirst().orElse("");
-        List<Tracked> found = paymentsToldOf(file.id)
-                .filter(payment -> isStripesIn(currency, payment) && !hasAnotherCharge(payment, file.id)).limit(2)
-                .toList();
-        return found.size() == 1
-                ? Optional.of(new PaymentName(ledger.gateway().ids().format(found.getFirst().recorded()), false))
-                : Optional.empty();
+        var naming = new Naming(ledger, file);
+        Optional<PaymentName> lead = lead(file, files, naming.now());
+        // Asked first, so that a key which pays meanwhile is not missed by both.
+        Optional<PaymentName> unpaid = lead.filter(naming::isUnpaidKey);
+        List<String> found = Stream.concat(lead.flatMap(naming::openSale).stream(), paymentsToldOf(file.id))
+                .filter(sale -> isStripesIn(currency, sale) && !hasAnotherCharge(sale, file.id))
+                .map(sale -> ledger.gateway().ids().format(sale.recorded())).distinct().limit(2).toList();
+        if (found.isEmpty()) return unpaid;
+        return found.size() == 1 ? Optional.of(new PaymentName(found.getFirst(), false)) : Optional.empty();
     }
 
-    private static boolean isStripesIn(String currency, Tracked payment) {
-        return payment.recorded().cause() instanceof Cause.Payment card && card.processor() != null
-                && card.processor().startsWith(PROCESSOR)
-                && payment.recorded().transaction().entries().getFirst().currency().equals(currency);
+    /** A notification waits under a key for only so long. */
+    private Optional<PaymentName> lead(ChargeFile file, ChargeFiles files, long now) {
+        if (ledger.gateway().clusterVersion() < Gateway.VERSION_8) return Optional.empty();
+        Leads.Stored leads = files.leads(ledger, file.id).get();
+        return Optional.ofNullable(leads.name())
+                .filter(name -> !name.byKey() || now - leads.time() <= ledger.gateway().rules().windowMicros());
+    }
+
+    private static boolean isStripesIn(String currency, Tracked sale) {
+        return switch (sale.recorded().cause()) {
+            case Cause.Payment card -> isStripe(card.processor())
+                    && sale.recorded().transaction().entries().getFirst().currency().equals(currency);
+            case Cause.Hold hold -> isStripe(hold.processor()) && hold.currency().equals(currency);
+            default -> false;
+        };
+    }
+
+    private static boolean isStripe(@Nullable String processor) {
+        return processor != null && processor.startsWith(PROCESSOR);
     }
 
     private static boolean hasAnotherCharge(Tracked payment, String charge) {

@@ -16,10 +16,11 @@ import org.payledger.server.stripe.ChargeFile.Entry;
  *
  * @param listed more of the exceptions that may be open, in a file that release 0.5.0 wrote
  * @param settled see {@link ChargeFile#settled}
+ * @param closed see {@link ChargeFile#closed}, or null if there are none
  */
 record Margin(RefundNotes notes, List<String> listed, List<String> settled, Moves moves,
-        @Since(6) @Nullable Labels labels) {
-    static final Margin EMPTY = new Margin(RefundNotes.NONE, List.of(), List.of(), Moves.NONE, null);
+        @Since(6) @Nullable Labels labels, @Since(8) @Nullable List<String> closed) {
+    static final Margin EMPTY = new Margin(RefundNotes.NONE, List.of(), List.of(), Moves.NONE, null, null);
 
     private static final Codec<Margin> CODEC = Codec.of(Margin.class);
 

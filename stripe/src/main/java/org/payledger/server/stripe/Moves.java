@@ -2,6 +2,8 @@ package org.payledger.server.stripe;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.payledger.codec.Since;
 import org.payledger.ledger.model.Notice;
 
 /**
@@ -12,22 +14,35 @@ import org.payledger.ledger.model.Notice;
  * @param leftKey a former key under which its notices wait, or empty
  * @param failedBy the event that failed the charge under that key, or empty if none has yet
  * @param byCancellation whether its name is that of its intent's cancellation, and no debit's event has given one
+ * @param generation a ledger time that grows with each step of a move. Notices under a key bear it, which dates them for its shard
+ * @param target the name that it moves to, if the shard of its present key lets it. No notice is sent until that is decided
  */
-record Moves(List<PaymentName> former, List<String> refused, String leftKey, String failedBy, boolean byCancellation) {
-    static final Moves NONE = new Moves(List.of(), List.of(), "", "", false);
+record Moves(List<PaymentName> former, List<String> refused, String leftKey, String failedBy, boolean byCancellation,
+        @Since(8) @Nullable Long generation, @Since(8) @Nullable PaymentName target) {
+    static final Moves NONE = new Moves(List.of(), List.of(), "", "", false, null, null);
+
+    /** Begins the next generation, in which it waits to move to a name, or to none. */
+    Moves towards(@Nullable PaymentName name, long now) {
+        return new Moves(former, refused, leftKey, failedBy, byCancellation, timeAfter(now), name);
+    }
+
+    /** A time that is later than that of any notice so far. */
+    long timeAfter(long now) {
+        return generation == null ? now : Math.max(now, generation + 1);
+    }
 
     Moves leaving(PaymentName name) {
         return new Moves(Stream.concat(former.stream(), Stream.of(name)).distinct().toList(), refused, leftKey,
-                failedBy, byCancellation);
+                failedBy, byCancellation, generation, target);
     }
 
     Moves refusing(List<Notice> notices) {
         return new Moves(former, Stream.concat(refused.stream(), notices.stream().map(Notice::describe)).distinct()
-                .limit(ChargeFile.MAX_ENTRIES).toList(), leftKey, failedBy, byCancellation);
+                .limit(ChargeFile.MAX_ENTRIES).toList(), leftKey, failedBy, byCancellation, generation, target);
     }
 
     Moves withNoticesUnder(String key) {
-        return new Moves(former, refused, key, "", byCancellation);
+        return new Moves(former, refused, key, "", byCancellation, generation, target);
     }
 
     boolean isUnfinished() {
@@ -40,10 +55,10 @@ record Moves(List<PaymentName> former, List<String> refused, String leftKey, Str
     }
 
     Moves finishedBy(Envelope event) {
-        return new Moves(former, refused, leftKey, event.name(), byCancellation);
+        return new Moves(former, refused, leftKey, event.name(), byCancellation, generation, target);
     }
 
     Moves namedByCancellation(boolean alone) {
-        return new Moves(former, refused, leftKey, failedBy, alone);
+        return new Moves(former, refused, leftKey, failedBy, alone, generation, target);
     }
 }

@@ -3,6 +3,7 @@ package org.payledger.server.stripe;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -48,6 +49,7 @@ final class Naming {
 
     /** Takes the name that an object gives, if any. Returns false if it has listed a contradiction. */
     boolean add(@Nullable PaymentName name) {
+        if (file.moves.target() != null) return true;
         if (file.name == null) file.name = name;
         PaymentName first = file.name;
         if (first == null) return true;
@@ -138,25 +140,57 @@ final class Naming {
     }
 
     /**
-     * Fails the charge under a key that it has left, since what waits there would confirm a second payment. From version
-     * 7 a payment that comes later takes none of it. That is final, so call it only once the file is saved. Returns as
-     * {@link #add} does.
+     * Has the shard of the charge's key decide a move that was saved. The charge leaves once its departure waits under that key,
+     * or the key's payment will take nothing of it. Otherwise it stays. Any node may ask, and each gets the same answer.
      */
-    boolean finishMove(Envelope event, boolean version7) {
+    void decideMove(Envelope event) {
+        PaymentName key = Objects.requireNonNull(file.name);
+        PaymentName target = Objects.requireNonNull(file.moves.target());
+        if (depart(key) != Delivery.PARKED) {
+            file.moves = file.moves.towards(null, now());
+            return;
+        }
+        file.moves = file.moves.withNoticesUnder(key.text()).finishedBy(event);
+        moveTo(target, resolve(target, file.state.created()));
+        file.vouched |= !target.byKey() && !file.payment.isEmpty();
+    }
+
+    /**
+     * Lists a move, and fails the charge under the key that it has left, since what waits there would confirm a second payment.
+     * That is final, so call it only once the file is saved. From version 8 it only repeats the departure, unless a forced
+     * quorum has lost that and the key has paid. Returns as {@link #add} does.
+     *
+     * @param isCurrent whether no other node has changed the file
+     */
+    boolean finishMove(Envelope event, boolean version7, BooleanSupplier isCurrent) {
         if (!file.moves.isUnfinishedAt(event)) return true;
         var left = new PaymentName(file.moves.leftKey(), true);
         PaymentName name = Objects.requireNonNull(file.name);
         contradict(left, name,
                 "; it follows that one, and has failed for any payment that the first key makes");
-        // A repeat must not fail a sale that was spared the charge.
-        boolean spared = !file.moves.failedBy().isEmpty()
-                && sale(resolve(left, Long.MAX_VALUE)).filter(found -> !hasThisCharge(found)).isPresent();
-        if (!spared && !madeBy(left, file.payment) && !isRefusedKey(left))
-            deliver(left, file.failureUnderLeftKey(version7, now()));
-        if (version7 && name.byKey() && file.payment.isEmpty() && file.moves.former().contains(name))
+        if (!left.equals(name) && !madeBy(left, file.payment) && !isRefusedKey(left) && mustFail(left, isCurrent)) {
+            deliver(left,
+                    file.failureUnderLeftKey(version7 ? new Charge.Move(file.moves.timeAfter(now()), true) : null));
+        }
+        if (version7 && file.moves.generation() == null && name.byKey() && file.payment.isEmpty()
+                && file.moves.former().contains(name)) {
             file.returnToKey(now()).ifPresent(notice -> deliver(name, notice));
+        }
         file.moves = file.moves.finishedBy(event);
         return false;
+    }
+
+    private boolean mustFail(PaymentName left, BooleanSupplier isCurrent) {
+        if (file.moves.generation() != null) return depart(left) == Delivery.APPLIED && isCurrent.getAsBoolean();
+        // A repeat must not fail a sale that was spared the charge.
+        return file.moves.failedBy().isEmpty()
+                || sale(resolve(left, Long.MAX_VALUE)).filter(found -> !hasThisCharge(found)).isEmpty();
+    }
+
+    /** It is applied, and changes nothing, if the key's payment has the charge already. */
+    private Delivery depart(PaymentName key) {
+        long generation = Objects.requireNonNull(file.moves.generation());
+        return deliver(key, file.failureUnderLeftKey(new Charge.Move(generation, true, true)));
     }
 
     /**
@@ -214,6 +248,17 @@ final class Naming {
         TransactionId id = ids.parseNotified(text);
         if (id == null) return Optional.empty();
         return ledger.call(gateway -> gateway.find(id)).join().flatMap(this::saleOf);
+    }
+
+    /** The payment that a notification's name means now, or a card's hold that may yet be captured. */
+    Optional<Tracked> openSale(PaymentName name) {
+        return sale(resolve(name, Long.MAX_VALUE)).filter(found -> !hasEnded(found));
+    }
+
+    /** Whether a name is a key under which notices would wait. */
+    boolean isUnpaidKey(PaymentName name) {
+        return name.byKey() && ledger.call(gateway -> gateway.findByKey(name.text())).join().isEmpty()
+                && !ledger.call(gateway -> gateway.hasEndedUse(name.text())).join();
     }
 
     /** A card's hold stands for its capture. */
@@ -275,8 +320,13 @@ final class Naming {
             keyHasPayment();
             return payment.equals(file.payment) || contradict(first, name, "");
         }
+        if (delivery == Delivery.PARKED && hasGenerations()) {
+            file.moves = file.moves.towards(name, now());
+            return true;
+        }
         // Its departure from a key that it names again must be taken back, though nothing waits under the first.
-        boolean returns = earlier != null && payment.isEmpty() && name.byKey() && file.moves.former().contains(name);
+        boolean returns = !hasGenerations() && earlier != null && payment.isEmpty() && name.byKey()
+                && file.moves.former().contains(name);
         if (delivery == Delivery.PARKED || returns) file.moves = file.moves.withNoticesUnder(first.text());
         // No search finds the notices that wait with a hold.
         boolean mayBeHeld = earlier != null && delivery == Delivery.UNKNOWN_PAYMENT && mayHaveOutlivedItsKey()
@@ -306,10 +356,16 @@ final class Naming {
 
     private void moveTo(PaymentName name, String payment) {
         file.moves = file.moves.leaving(Objects.requireNonNull(file.name));
+        if (hasGenerations()) file.moves = file.moves.towards(null, now());
         file.name = name;
         file.payment = payment;
         file.oweAll();
         told = null;
+    }
+
+    /** Another node may have heard of cluster version 8 first. */
+    private boolean hasGenerations() {
+        return file.moves.generation() != null || ledger.gateway().clusterVersion() >= Gateway.VERSION_8;
     }
 
     private Delivery deliver(PaymentName name, Notice notice) {
@@ -366,7 +422,7 @@ final class Naming {
         return now() - file.state.created();
     }
 
-    private long now() {
+    long now() {
         return ledger.call(gateway -> CompletableFuture.completedFuture(gateway.calls.clock())).join();
     }
 

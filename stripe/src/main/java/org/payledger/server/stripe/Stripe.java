@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.payledger.server.api.NotificationFilter;
 import org.payledger.server.config.StripeConfig;
 import org.payledger.server.healing.EventList;
 import org.payledger.server.healing.Remote;
@@ -62,6 +63,7 @@ public final class Stripe implements AutoCloseable {
 
     /** An event that became an exception is acknowledged too: Stripe disables an endpoint that keeps refusing. */
     public void addTo(Routes routes) {
+        routes.provide(NotificationFilter.class, events::around);
         routes.postLarge(PATH, Permission.PUBLIC, request -> {
             byte[] body = request.body();
             signature.verify(request.header(Header.STRIPE_SIGNATURE), body);

@@ -7,6 +7,13 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.gateway.notices.Delivery;
+import org.payledger.ledger.model.Charge;
+import org.payledger.ledger.model.Notice;
+import org.payledger.server.api.Notification;
+import org.payledger.server.api.NotificationFilter;
 import org.payledger.server.config.StripeConfig;
 import org.payledger.server.http.Problem;
 import org.payledger.server.routing.BackgroundGateway;
@@ -69,6 +76,23 @@ final class StripeEvents {
                 .call(UnfetchedEvent.of(Envelope.of(json), json.at("/data/object/id").stringValue(""))::withdraw));
     }
 
+    /** As {@link NotificationFilter#around}, it applies what has waited for a notification that names its charge. */
+    CompletableFuture<Delivery> around(Notification notification, BackgroundGateway ledger,
+            Supplier<CompletableFuture<Delivery>> delivery) {
+        Charge charge = Notice.chargeOf(notification.notice());
+        if (charge == null || !notification.notice().collects()
+                || ledger.gateway().clusterVersion() < Gateway.VERSION_8)
+            return delivery.get();
+        var early = new EarlyEvents(ledger, files, event -> follower(event, ledger), charge.id(),
+                new PaymentName(notification.payment(), notification.byKey()));
+        return CompletableFuture.supplyAsync(() -> early.around(delivery), Thread::startVirtualThread)
+                .whenCompleteAsync((_, _) -> {}, ledger.thread());
+    }
+
+    private Follower follower(Envelope event, BackgroundGateway ledger) {
+        return new Follower(ledger, files, api, ignoreUnnamed, connected, event);
+    }
+
     private CompletableFuture<Result> applyThin(Sighting.Kind kind, String id, Envelope event,
             BackgroundGateway ledger) {
         // The answer is at least as new as the request, and may be much older than its own arrival.
@@ -92,7 +116,7 @@ final class StripeEvents {
     }
 
     private CompletableFuture<Result> follow(Sighting sighting, Envelope event, BackgroundGateway ledger) {
-        var follower = new Follower(ledger, files, api, ignoreUnnamed, connected, event);
+        Follower follower = follower(event, ledger);
         var result = new CompletableFuture<Result>();
         String charge = event.account() + "/" + sighting.charge();
         CompletableFuture<Result> earlier = sighting.charge().isEmpty() ? null : turns.put(charge, result);

@@ -35,6 +35,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.gateway.janitor.Janitor;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.server.api.MemoryLedger;
+import org.payledger.server.api.NotificationFilter;
 import org.payledger.server.api.TestNode;
 import org.payledger.server.config.HealingConfig;
 import org.payledger.server.routing.BackgroundGateway;
@@ -109,7 +110,8 @@ class HealerTest {
     }
 
     private Healer healer(MeterRegistry registry, boolean leads) {
-        return new Healer(new NativeEventList(remote), new HealingConfig(null, null, 10, 100, 200, 4),
+        return new Healer(new NativeEventList(remote, NotificationFilter.NONE, loop),
+                new HealingConfig(null, null, 10, 100, 200, 4),
                 new Healer.Host(new BackgroundGateway(ledger.gateway(loop), loop), () -> leads,
                         () -> Instant.ofEpochSecond(now.get()), registry));
     }

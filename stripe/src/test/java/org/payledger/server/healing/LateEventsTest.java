@@ -31,6 +31,7 @@ import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Notice;
 import org.payledger.server.api.MemoryLedger;
 import org.payledger.server.api.Notification;
+import org.payledger.server.api.NotificationFilter;
 import org.payledger.server.api.TestNode;
 import org.payledger.server.config.HealingConfig;
 import org.payledger.server.routing.BackgroundGateway;
@@ -52,7 +53,7 @@ class LateEventsTest {
     private final List<Event> events = new CopyOnWriteArrayList<>();
     private final FakeProcessor processor = new FakeProcessor(this::list);
     private final Remote remote = new Remote(processor.url(), FakeProcessor.API_KEY, Duration.ZERO);
-    private final EventList list = new NativeEventList(remote);
+    private final EventList list = new NativeEventList(remote, NotificationFilter.NONE, loop);
     private final TestNode node;
     /** Is given the end of each window that is read. */
     private volatile LongConsumer duringRead = _ -> {};

@@ -178,7 +178,6 @@ class StripeEarlyChargesTest extends StripeScript {
     }
 
     @Test
-    @KnownIssue(symptom = "the payment.*failed 0")
     void aPaymentThatIsMadeWhileItsChargeLeavesGetsThatBack() {
         Sale sale = rig.sale(LATE, 500).pay();
         rig.push();

@@ -354,12 +354,15 @@ class StripeNamesTest extends StripeScript {
     }
 
     @Test
-    void aMoveThatWasSavedIsFinishedByTheNextEvent() {
+    void aMoveThatWasSavedBeforeVersion8IsFinishedByTheNextEvent() throws IOException, InterruptedException {
+        restart(true, false, RuleVersion.V0_7);
+        rig.ledger.announce(RuleVersion.V0_7.number());
         Sale sale = rig.sale("first", 10_000).pay();
         rig.push();
         var opened = new ChargeFiles().open(rig.background, "", sale.charge.getId());
         new Naming(rig.background, opened.file).add(new PaymentName(id, false));
         assertThat(opened.save()).isTrue();
+        rig.finalizeUpgrade();
         rig.pay("first", 10_000);
         sale.charge.setMetadata(Map.of("payledger_payment", id));
         sale.refund(1_000);

@@ -10,6 +10,7 @@ import io.netty.channel.DefaultEventLoop;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
@@ -17,8 +18,10 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -34,6 +37,7 @@ import org.payledger.server.api.MemoryLedger;
 import org.payledger.server.api.TestNode;
 import org.payledger.server.config.StripeConfig;
 import org.payledger.server.healing.FakeProcessor;
+import org.payledger.server.healing.Remote;
 import org.payledger.server.http.Routes;
 import org.payledger.server.routing.BackgroundGateway;
 import tools.jackson.databind.JsonNode;
@@ -55,6 +59,7 @@ final class StripeRig implements AutoCloseable {
     final FakeProcessor api;
     final Stripe stripe;
     final TestNode node;
+    private final boolean ignoreUnnamed;
     volatile Function<QueryStringDecoder, String> answers = account::answer;
 
     /** @param withApi false if Stripe finds none of the objects, as for an account that has been disconnected */
@@ -63,6 +68,7 @@ final class StripeRig implements AutoCloseable {
     }
 
     StripeRig(Path dir, boolean withApi, boolean ignoreUnnamed, RuleVersion first) throws IOException {
+        this.ignoreUnnamed = ignoreUnnamed;
         ledger.follow(first);
         api = new FakeProcessor(query -> answers.apply(query));
         if (!withApi) answers = _ -> "404";
@@ -143,6 +149,30 @@ final class StripeRig implements AutoCloseable {
 
     List<String> send(List<Event> events) {
         return events.stream().map(event -> send(event.toJson())).toList();
+    }
+
+    /**
+     * Has another node follow an event, and pauses it for some steps after so many of its calls to the ledger. Returns false
+     * if it made no more calls, and the steps came afterwards.
+     */
+    boolean sendPausing(Event event, int calls, Runnable steps) {
+        var left = new AtomicInteger(calls);
+        var pausing = new BackgroundGateway(background.gateway(), call -> {
+            if (left.getAndDecrement() == 0) steps.run();
+            loop.execute(call);
+        });
+        JsonNode json = StripeApi.read(event.toJson().getBytes(StandardCharsets.UTF_8));
+        Envelope envelope = Envelope.of(json);
+        try (var remote = new Remote(api.url(), FakeProcessor.API_KEY, Duration.ZERO)) {
+            new Follower(pausing, new ChargeFiles(), new StripeApi(remote, registry.counter("forbidden")),
+                    ignoreUnnamed,
+                    new ConnectedAccounts(Set.of(), InstantSource.system()), envelope)
+                    .follow(Sighting.of(Sighting.Kind.ofEvent(event.getType()).orElseThrow(), json.at("/data/object"),
+                            envelope));
+        }
+        if (left.get() < 0) return true;
+        steps.run();
+        return false;
     }
 
     /** Sends a thin event about an object, which is dated in the past. */

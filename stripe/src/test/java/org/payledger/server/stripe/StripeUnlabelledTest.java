@@ -3,6 +3,7 @@ package org.payledger.server.stripe;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stripe.model.Event;
+import com.stripe.model.Refund;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -10,10 +11,12 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Notice;
 import org.payledger.server.api.Notification;
+import org.payledger.server.api.TestProcessor;
 import org.payledger.testkit.KnownIssue;
 
 /** Charges with no label, which the ledger knows from notifications in its own format. */
@@ -29,8 +32,12 @@ class StripeUnlabelledTest extends StripeScript {
     }
 
     private void confirm(String payment, Sale sale) {
-        var notice = new Notice.Captured(Charge.own(sale.charge.getId(), 5_000));
-        rig.background.call(new Notification(payment, false, notice)::deliver).join();
+        assertThat(notify("payment", payment, sale)).isEqualTo(200);
+    }
+
+    private int notify(String field, String name, Sale sale) {
+        return new TestProcessor(rig.node).report("{'id':'n','type':'payment.succeeded','" + field + "':'" + name
+                + "','charge':'" + sale.charge.getId() + "','amount_captured':5000}");
     }
 
     private void dispute(Sale sale) {
@@ -63,7 +70,6 @@ class StripeUnlabelledTest extends StripeScript {
     }
 
     @Test
-    @KnownIssue(symptom = "the merchant's money.*5000")
     void aDisputeThatComesBeforeTheNotificationAppliesToo() throws IOException {
         restart(true, true);
         disputeBeforeTheNotification();
@@ -77,6 +83,98 @@ class StripeUnlabelledTest extends StripeScript {
         rig.send(disputeBeforeTheNotification().getLast().toJson());
         assertThat(rig.available("card")).isEqualTo(3_000);
         assertThat(rig.exceptions()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soDoesOneOfAConnectedAccountAndNothingStaysListed(boolean ignoreUnnamed) throws IOException {
+        restart(true, ignoreUnnamed);
+        rig.account.connected = "acct_seller";
+        disputeBeforeTheNotification();
+        assertThat(rig.available("card")).isEqualTo(3_000);
+        assertThat(rig.exceptions()).isEmpty();
+    }
+
+    /** The letters are the dispute, the notification and the payment. */
+    @ParameterizedTest
+    @CsvSource({"DNP, false", "NDP, false", "DPN, false", "DNP, true", "NDP, true"})
+    void theNotificationMayNameAKeyOrAHoldThatHasYetToPay(String order, boolean isHold) throws IOException {
+        restart(true, true);
+        Sale sale = unlabelled("usd");
+        String hold = isHold ? rig.hold("card", 5_000) : "";
+        for (char step : order.toCharArray()) {
+            if (step == 'D') dispute(sale);
+            if (step == 'N') notify(isHold ? "payment" : "payment_key", isHold ? hold : "card", sale);
+            if (step == 'P' && isHold) rig.capture(hold, "capture", 5_000);
+            if (step == 'P' && !isHold) rig.payByCard("card", 5_000);
+        }
+        assertThat(rig.available("card")).isEqualTo(3_000);
+        assertThat(rig.exceptions()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNotificationMayComeWhileANodeIsPausedWithTheRefund(boolean connected) throws IOException {
+        restart(true, true);
+        if (connected) rig.account.connected = "acct_seller";
+        boolean paused = true;
+        for (int calls = 0; paused; calls++) {
+            String key = "card-" + calls;
+            String payment = rig.payByCard(key, 5_000);
+            Sale sale = unlabelled("usd");
+            sale.refund(500);
+            paused = rig.sendPausing(rig.account.take().getFirst(), calls, () -> confirm(payment, sale));
+            assertThat(rig.available(key)).as(key).isEqualTo(4_500);
+        }
+        assertThat(rig.exceptions()).isEmpty();
+    }
+
+    @Test
+    void aNotificationThatIsCutOffAnywhereNeverFreesTheDisputedMoney() throws IOException {
+        restart(true, true);
+        for (int frames = 0, status = 0; status != 200; frames++) {
+            String key = "card-" + frames;
+            String payment = rig.payByCard(key, 5_000);
+            Sale sale = unlabelled("usd");
+            dispute(sale);
+            rig.ledger.refuseAfter(frames);
+            status = notify("payment", payment, sale);
+            rig.ledger.refuseAfter(Long.MAX_VALUE);
+            assertThat(rig.available(key)).as(key).isIn(0L, 3_000L);
+            confirm(payment, sale);
+            assertThat(rig.available(key)).as(key).isEqualTo(3_000);
+        }
+    }
+
+    @Test
+    void aRefundWhoseExceptionWasClosedIsNotTakenThoughTheOthersAre() {
+        Sale sale = unlabelled("usd");
+        Refund refund = sale.refund(500);
+        List<Event> events = rig.account.take();
+        rig.send(events);
+        rig.exceptions().forEach(_ -> closeFirstException());
+        dispute(sale);
+        confirm(rig.payByCard("card", 5_000), sale);
+        assertThat(rig.available("card")).isEqualTo(3_000);
+        rig.send(events);
+        assertThat(rig.available("card")).isEqualTo(3_000);
+        assertThat(rig.exceptions()).isEmpty();
+
+        sale.finish(refund, false);
+        rig.push();
+        assertThat(rig.available("card")).isEqualTo(3_000);
+        assertThat(rig.exceptions()).singleElement().asString().contains("refund.failed");
+    }
+
+    @Test
+    void aNotificationForAnotherProcessorsPaymentTakesNothingAndAsksStripeNothing() {
+        Sale sale = unlabelled("usd");
+        dispute(sale);
+        long asked = rig.api.requests.get();
+        confirm(rig.node.keyed("/v1/payments", "card",
+                "{'processor':'adyen','merchant':'k','amount':5000,'fee':0,'currency':'USD'}").text("id"), sale);
+        assertThat(rig.node.balance("k")).isEqualTo(15_000);
+        assertThat(rig.api.requests.longValue()).isEqualTo(asked);
     }
 
     @Test

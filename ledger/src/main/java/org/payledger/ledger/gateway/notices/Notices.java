@@ -121,6 +121,11 @@ public final class Notices {
                 shard -> calls.write(shard, new Command.Withdraw(flag, null)));
     }
 
+    /** Withdraws a matter, and tells whether an operator had closed it first. It needs cluster version 8. */
+    public CompletableFuture<Boolean> withdrawOrFindClosed(Case.Kind kind, String subject, String detail) {
+        return withdraw(kind, subject, detail).thenApply(Reply.Kept.class::isInstance);
+    }
+
     public CompletableFuture<Reply> withdrawUnmatched(String key, String detail) {
         int slot = KeyHash.of(sha256, key).slot();
         Command withdraw = new Command.Withdraw(flagOf(Case.Kind.UNMATCHED, key, detail), slot);

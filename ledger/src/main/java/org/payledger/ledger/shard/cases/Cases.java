@@ -122,13 +122,16 @@ public final class Cases {
         return flag(SlotMap.slotOf(flag.subject()), flag);
     }
 
-    /** Replies with the shard to ask next, if the matter is not this one's. */
+    /** Replies with the shard to ask next, if the matter is not this one's. From version 8, one that is closed is kept. */
     public Reply unflag(Command.Withdraw command) {
         Command.Flag flag = command.flag();
         withdraw(flag);
         referrals.delete(referralKey(flag));
         int home = genesis.shardOf(Objects.requireNonNullElse(command.keySlot(), SlotMap.slotOf(flag.subject())));
-        return home == shard ? Reply.OK : new Reply.Moved(home);
+        if (home != shard) return new Reply.Moved(home);
+        return header.follows(RuleVersion.V0_8) && rows.get(RowKeys.raised(digest(flag))) != null
+                ? new Reply.Kept()
+                : Reply.OK;
     }
 
     public Reply referrals() {

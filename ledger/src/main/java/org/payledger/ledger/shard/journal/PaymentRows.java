@@ -19,6 +19,7 @@ public final class PaymentRows {
     private static final byte REFUND = 'a';
     private static final byte DISPUTE = 'b';
     private static final byte CHARGE = 'f';
+    private static final byte MOVE = 'm';
     private static final byte PAIRS = 'p';
     private static final byte TIMELINE = 't';
     private static final int STRETCHES_PER_READ = 16;
@@ -131,6 +132,10 @@ public final class PaymentRows {
 
     public static byte[] chargeKey(long payment, String charge) {
         return RowKeys.concat(prefix(payment, CHARGE), charge.getBytes(StandardCharsets.UTF_8));
+    }
+
+    public static byte[] moveKey(long payment, String charge) {
+        return RowKeys.concat(prefix(payment, MOVE), charge.getBytes(StandardCharsets.UTF_8));
     }
 
     private static byte[] partKey(long payment, boolean refund, String id) {

@@ -57,7 +57,8 @@ public final class KeyedNotices {
         return switch (known) {
             case Reply.Found(Tracked found) when Payments.takesNotices(found.recorded())
                     && !reuse.isSuspect(command.notice(), command.listed(), found.recorded()) -> {
-                Reply reply = payments.apply(found, command.notice(), command.evidence());
+                Reply reply = payments.departures.screen(found.recorded(), command.notice(), false,
+                        () -> payments.apply(found, command.notice(), command.evidence()));
                 // Aids are for the executing shard alone, so they come only with the claim's time.
                 yield Payments.isDone(reply) || command.claimTime() != 0 ? reply : keyed.claimed(key);
             }

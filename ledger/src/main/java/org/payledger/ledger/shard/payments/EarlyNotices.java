@@ -68,8 +68,11 @@ public final class EarlyNotices {
 
         record Apply(Recorded payment) implements Verdict {}
 
-        /** @param due takes a notice's number, and holds for the first at least */
-        record Unmatched(IntPredicate due) implements Verdict {}
+        /**
+         * @param due takes a notice's number, and holds for the first at least
+         * @param mayPay whether the key may yet make a payment
+         */
+        record Unmatched(IntPredicate due, boolean mayPay) implements Verdict {}
 
         /** @param where a claim, the key's owner, or that the owner must be asked */
         record PassOn(Reply where) implements Verdict {}
@@ -150,6 +153,7 @@ public final class EarlyNotices {
         Unposted unposted = new Unposted();
         List<Notice> waiting = new ArrayList<>();
         parked.drain(key, queue, page -> waiting.addAll(page.notices()));
+        payments.departures.noteAll(payment, waiting);
         // A charge that fails goes through all the parts that came before it.
         if (header.follows(RuleVersion.V0_7) && waiting.size() > MOST_IN_ORDER)
             waiting.sort(Comparator.comparing(notice -> !(notice instanceof Notice.Failed)));
@@ -171,7 +175,7 @@ public final class EarlyNotices {
         if (queue != null && reuse.awaitsUses()) return new Reply.Backfilling(recovery.forcedQuorums());
         while (queue != null && reuse.hasLatelyEndedUse(key)) {
             if (!affordsPage(queue)) return Reply.LATER;
-            queue = giveUpPage(key, queue, _ -> true) ? null : parked.get(key);
+            queue = giveUpPage(key, queue, new Verdict.Unmatched(_ -> true, false)) ? null : parked.get(key);
         }
         return Reply.OK;
     }
@@ -179,9 +183,9 @@ public final class EarlyNotices {
     /** Before a key is claimed or gets another notice: lists those that have had their time, as the sweep may not have yet. Returns false if some must wait for another entry. */
     private boolean giveUpIfOverdue(KeyHash key) {
         Queue queue = header.follows(RuleVersion.V0_5) ? parked.open(key) : null;
-        while (queue != null && verdict(key, queue, null) instanceof Verdict.Unmatched(IntPredicate due)) {
+        while (queue != null && verdict(key, queue, null) instanceof Verdict.Unmatched unmatched) {
             if (!affordsPage(queue)) return false;
-            queue = giveUpPage(key, queue, due) ? null : parked.get(key);
+            queue = giveUpPage(key, queue, unmatched) ? null : parked.get(key);
         }
         return true;
     }
@@ -190,12 +194,25 @@ public final class EarlyNotices {
         return header.allowance.take((long) Allowance.PER_NOTICE * Math.min(ParkedNotices.PAGE, parked.count(queue)));
     }
 
-    /** Returns whether none is left. */
-    private boolean giveUpPage(KeyHash key, Queue queue, IntPredicate due) {
-        return parked.removePage(key, queue, due, notice -> {
-            cases.unmatched(key.slot(), queue.key(), notice);
+    /**
+     * A conditional departure reports nothing, so it is not listed. It waits again for as long as a key lives, since a node that
+     * was paused may still bring a notice from before it. Returns whether no other is left.
+     */
+    private boolean giveUpPage(KeyHash key, Queue queue, Verdict.Unmatched verdict) {
+        List<Notice> departures = new ArrayList<>();
+        boolean done = parked.removePage(key, queue, verdict.due(), notice -> {
+            Charge.Move move = notice instanceof Notice.Failed failed ? failed.charge().move() : null;
+            if (move == null || !move.isConditional()) {
+                cases.unmatched(key.slot(), queue.key(), notice);
+            } else if (verdict.mayPay()
+                    && header.ageing.leastSince(move.time(), header.clock) < rules.keyLifeMicros()) {
+                departures.add(notice);
+            }
             return true;
         });
+        if (!departures.isEmpty())
+            parked.add(key, new ParkedPage(queue.key(), header.clock, departures), queue.claimTime());
+        return done;
     }
 
     /** Keeps a notice that has just arrived, on the shard that decides about it. */
@@ -239,12 +256,13 @@ public final class EarlyNotices {
             case Verdict.Wait _ -> Reply.OK;
             case Verdict.PassOn(Reply where) -> where;
             case Verdict.Apply(Recorded payment) -> parked.removePage(key, queue, _ -> true, notice -> {
-                Reply reply = apply(key, queue, payment, notice, command.evidence(), null);
+                Reply reply = payments.departures.screen(payment, notice, true,
+                        () -> apply(key, queue, payment, notice, command.evidence(), null));
                 if (!Payments.isDone(reply)) left[0] = reply;
                 return Payments.isDone(reply);
             }) ? Reply.OK : left[0];
-            case Verdict.Unmatched(IntPredicate due) ->
-                affordsPage(queue) && giveUpPage(key, queue, due) ? Reply.OK : left[0];
+            case Verdict.Unmatched unmatched ->
+                affordsPage(queue) && giveUpPage(key, queue, unmatched) ? Reply.OK : left[0];
         };
     }
 
@@ -406,12 +424,12 @@ public final class EarlyNotices {
         if (result == null) {
             if (!owner && confirmed == null) return new Verdict.PassOn(new Reply.Unsure());
             IntPredicate overdue = overdue(key, queue, claimTime);
-            return overdue.test(queue.first()) ? new Verdict.Unmatched(overdue) : new Verdict.Wait();
+            return overdue.test(queue.first()) ? new Verdict.Unmatched(overdue, true) : new Verdict.Wait();
         }
         Recorded made = result instanceof KeyResult.Refused ? null : journal.read(result.position());
         return made != null && Payments.takesNotices(made)
                 ? new Verdict.Apply(made)
-                : new Verdict.Unmatched(_ -> true);
+                : new Verdict.Unmatched(_ -> true, false);
     }
 
     /** A claim is the payment's coming, so the notices that it has met wait for as long as it may be executed. */

@@ -88,6 +88,7 @@ public final class Payments {
         }
     }
 
+    public final Departures departures;
     final PaymentWriter writer;
     private final Header header;
     private final Journal journal;
@@ -111,6 +112,7 @@ public final class Payments {
         this.old = old;
         rows = new PaymentRows(store);
         writer = new PaymentWriter(header, journal, rows, cases);
+        departures = new Departures(store, header, this);
         oldReleases = new OldReleases(rows, cases);
         oldRequests = new OldRequests(store, rows, cases);
     }
@@ -192,6 +194,18 @@ public final class Payments {
             case Sequel.Captured(TransactionId payment) ->
                 apply(journal.track(journal.read(payment.position())), notice, evidence);
             default -> holdNotices.giveUp(hold.recorded(), notice);
+        };
+    }
+
+    /** Whether what {@link #takesNotices} has taken one about a charge. */
+    boolean hasHeardOf(Recorded sale, String charge) {
+        return switch (journal.track(sale).sequel()) {
+            case null -> holdNotices.of(sale).stream().map(Notice::chargeOf)
+                    .anyMatch(named -> named != null && named.id().equals(charge));
+            case Sequel.Captured(TransactionId payment) -> hasHeardOf(journal.read(payment.position()), charge);
+            case Sequel.Totalled(PaymentState state, _) ->
+                state.attempts().stream().anyMatch(attempt -> attempt.charge().id().equals(charge));
+            default -> false;
         };
     }
 

@@ -1,0 +1,83 @@
+package org.payledger.ledger.shard.payments;
+
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.model.Charge;
+import org.payledger.ledger.model.Notice;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.shard.journal.PaymentRows;
+import org.payledger.ledger.shard.state.Header;
+import org.payledger.ledger.shard.state.Rows;
+import org.payledger.ledger.shard.state.RuleVersion;
+import org.payledger.ledger.store.Store;
+import org.payledger.ledger.store.Table;
+
+/**
+ * Decides whether a charge belongs to the payment or hold that a key has made, from cluster version 8. That keeps the latest
+ * {@linkplain Charge#move move} of each charge which has left the key or come back, and takes no notice under the key from
+ * before a departure. So it does not matter for how long a node has had such a notice in hand.
+ */
+public final class Departures {
+    private final Rows<Charge.Move> rows;
+    private final Header header;
+    private final Payments payments;
+
+    Departures(Store store, Header header, Payments payments) {
+        rows = new Rows<>(store, Table.PAYMENT_PARTS, Charge.Move.class);
+        this.header = header;
+        this.payments = payments;
+    }
+
+    /** Notes the moves among the notices that a new sale has found waiting. */
+    void noteAll(Recorded sale, List<Notice> waiting) {
+        if (!header.follows(RuleVersion.V0_8)) return;
+        for (Notice notice : waiting) {
+            Charge charge = Notice.chargeOf(notice);
+            if (charge != null && charge.move() != null) note(sale, charge, charge.move());
+        }
+    }
+
+    /**
+     * Applies a notice that names a sale's key, unless its charge has left that key. The reply is then {@link Reply.Kept}, as
+     * for a key with no payment. A conditional departure that comes too late changes nothing, and gets {@link Reply#OK}.
+     *
+     * @param hasWaited whether its sender has been told that it waits, and so that the charge may leave
+     */
+    public Reply screen(Recorded sale, Notice notice, boolean hasWaited, Supplier<Reply> apply) {
+        Charge charge = Notice.chargeOf(notice);
+        if (charge == null || charge.hasOwnFormat() || !header.follows(RuleVersion.V0_8)) return apply.get();
+        Charge.Move move = charge.move();
+        Charge.Move known = rows.get(key(sale, charge));
+        if (known != null && !isLater(move, known)) {
+            if (known.away()) return new Reply.Kept();
+            if (move != null && move.away()) return Reply.OK;
+        }
+        if (move == null) return apply.get();
+        if (move.away() && !payments.hasHeardOf(sale, charge.id())) {
+            note(sale, charge, move);
+            return new Reply.Kept();
+        }
+        if (move.isConditional() && !hasWaited) {
+            note(sale, charge, new Charge.Move(move.time(), false));
+            return Reply.OK;
+        }
+        Reply reply = apply.get();
+        if (Payments.isDone(reply)) note(sale, charge, move);
+        return reply;
+    }
+
+    private void note(Recorded sale, Charge charge, Charge.Move move) {
+        Charge.Move known = rows.get(key(sale, charge));
+        if (known == null || isLater(move, known)) rows.put(key(sale, charge), move);
+    }
+
+    private static boolean isLater(Charge.@Nullable Move move, Charge.Move other) {
+        return move != null && move.time() > other.time();
+    }
+
+    private static byte[] key(Recorded sale, Charge charge) {
+        return PaymentRows.moveKey(sale.position(), charge.id());
+    }
+}

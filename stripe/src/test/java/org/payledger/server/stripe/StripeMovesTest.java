@@ -1,0 +1,171 @@
+package org.payledger.server.stripe;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stripe.model.Event;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A charge's label leaves an unpaid key while a second node has one of its events in hand. That node is paused before
+ * each of its calls to the ledger in turn.
+ */
+class StripeMovesTest extends StripeScript {
+    private static final long AMOUNT = 500;
+
+    StripeMovesTest(@TempDir Path dir) throws IOException {
+        super(dir);
+    }
+
+    private final class Race {
+        final String first;
+        final String second;
+        final Sale sale;
+
+        Race(int number) {
+            first = "first-" + number;
+            second = "second-" + number;
+            sale = rig.sale(first, AMOUNT).pay();
+            rig.push();
+        }
+
+        List<Event> refund() {
+            sale.refund(100);
+            return rig.account.take();
+        }
+
+        List<Event> label(String key) {
+            sale.relabel(Map.of("payledger_key", key));
+            return rig.account.take();
+        }
+
+        void pay(String key) {
+            rig.payByCard(key, AMOUNT);
+        }
+
+        List<String> states() {
+            return List.of(rig.state(first), rig.state(second));
+        }
+    }
+
+    /** The script gets a race, and a way to send an event whose node is paused for as long as some steps take. */
+    private void atEveryCall(BiConsumer<Race, BiConsumer<Event, Runnable>> script) {
+        boolean[] paused = {true};
+        int calls = 0;
+        for (; paused[0]; calls++) {
+            int before = calls;
+            script.accept(new Race(calls), (event, steps) -> paused[0] = rig.sendPausing(event, before, steps));
+        }
+        assertThat(calls).isGreaterThan(4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNodeThatWasPausedWithARefundConfirmsNoSecondPayment(boolean isHold) {
+        atEveryCall((race, pausing) -> {
+            race.pay(race.second);
+            List<Event> refund = race.refund();
+            String[] hold = {""};
+            pausing.accept(refund.getFirst(), () -> {
+                rig.send(race.label(race.second));
+                if (isHold) hold[0] = rig.hold(race.first, AMOUNT);
+                else
+                    race.pay(race.first);
+            });
+            if (isHold) rig.capture(hold[0], "capture-" + race.first, AMOUNT);
+            assertThat(List.of(rig.available(race.first), rig.available(race.second))).as(race.first)
+                    .containsExactly(0L, 400L);
+            assertThat(rig.node.balance(race.first)).as(race.first).isEqualTo(AMOUNT);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 10})
+    void norDoesOneThatWasPausedForDays(int days) {
+        atEveryCall((race, pausing) -> {
+            race.pay(race.second);
+            pausing.accept(race.refund().getFirst(), () -> {
+                rig.send(race.label(race.second));
+                rig.ledger.skip(Duration.ofDays(days));
+                rig.account.second += Duration.ofDays(days).toSeconds();
+            });
+            race.pay(race.first);
+            assertThat(race.states()).as(race.first).containsExactly("pending 500", "succeeded 400");
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPaymentThatIsMadeDuringTheMoveKeepsTheChargeOrIsUntouched(boolean otherNodeHasTheEditToo) {
+        atEveryCall((race, pausing) -> {
+            race.pay(race.second);
+            List<Event> edit = race.label(race.second);
+            pausing.accept(edit.getFirst(), () -> {
+                if (otherNodeHasTheEditToo) rig.send(edit);
+                race.pay(race.first);
+            });
+            rig.send(edit);
+            rig.send(race.refund());
+            assertThat(race.states()).as(race.first).containsExactlyInAnyOrder("pending 500", "succeeded 400");
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLateDepartureTakesNothingFromAKeyThatTheChargeHasReturnedTo(boolean paidMeanwhile) {
+        atEveryCall((race, pausing) -> {
+            List<Event> edit = race.label(race.second);
+            pausing.accept(edit.getFirst(), () -> {
+                rig.send(edit);
+                rig.send(race.label(race.first));
+                if (paidMeanwhile) race.pay(race.first);
+            });
+            race.pay(race.first);
+            race.pay(race.second);
+            assertThat(race.states()).as(race.first).containsExactly("succeeded 500", "pending 500");
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLateReturnGivesNothingToAKeyThatTheChargeHasLeftAgain(boolean paidMeanwhile) {
+        atEveryCall((race, pausing) -> {
+            rig.send(race.label(race.second));
+            List<Event> back = race.label(race.first);
+            pausing.accept(back.getFirst(), () -> {
+                rig.send(back);
+                rig.send(race.label(race.second));
+                if (paidMeanwhile) race.pay(race.first);
+            });
+            race.pay(race.first);
+            race.pay(race.second);
+            assertThat(race.states()).as(race.first).containsExactly("pending 500", "succeeded 500");
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMoveThatIsCutOffAnywhereEndsWithOnePaymentConfirmedAndNoneFailed(boolean paidMeanwhile) {
+        int frames = 0;
+        for (String answer = ""; !answer.startsWith("20"); frames++) {
+            var race = new Race(frames);
+            race.pay(race.second);
+            List<Event> edit = race.label(race.second);
+            rig.ledger.refuseAfter(frames);
+            answer = rig.send(edit).getFirst();
+            rig.ledger.refuseAfter(Long.MAX_VALUE);
+            if (paidMeanwhile) race.pay(race.first);
+            rig.send(race.refund());
+            rig.send(edit);
+            race.pay(race.first);
+            assertThat(race.states()).as(race.first).containsExactlyInAnyOrder("pending 500", "succeeded 400");
+        }
+    }
+}
