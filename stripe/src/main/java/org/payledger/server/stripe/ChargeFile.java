@@ -92,6 +92,9 @@ final class ChargeFile {
     List<String> settled;
     /** The refunds and disputes whose exceptions an operator closed before a notification named the charge. They may have been booked by hand. */
     List<String> closed;
+    /** The unpaid key that it took from a notification, unless a label has come since. */
+    @Nullable
+    PaymentName guess;
     Moves moves;
     Labels labels;
 
@@ -113,6 +116,7 @@ final class ChargeFile {
         notes = margin.notes();
         moves = margin.moves();
         settled = margin.settled();
+        guess = margin.guess();
         closed = Objects.requireNonNullElse(margin.closed(), List.of());
         labels = Objects.requireNonNullElse(margin.labels(), Labels.NONE);
         entries = new ArrayList<>(stored.entries);
@@ -124,7 +128,7 @@ final class ChargeFile {
     /** An entry past the limit is delivered or listed as an exception by its own event, and is then forgotten. */
     Stored stored() {
         var margin = new Margin(notes.stored(), List.of(), settled.stream().limit(MAX_ENTRIES).toList(), moves,
-                labels.stored(), closed.isEmpty() ? null : closed);
+                labels.stored(), closed.isEmpty() ? null : closed, guess);
         return new Stored(FORMAT, name, payment, vouched, fetched, state,
                 Stream.concat(margin.entry().stream(), entries.stream().limit(MAX_ENTRIES)).toList(),
                 listed.stream().limit(MAX_LISTED).toList());
@@ -290,11 +294,22 @@ final class ChargeFile {
         return owed().stream().filter(one -> name == null || verdicts.of(one) == Verdict.WAITS).toList();
     }
 
-    /** Whether a refund or a dispute waits for the charge to be named, or is on its way to the ledger. */
+    /** Whether a notification may yet say which payment it belongs to. */
+    boolean lacksPayment() {
+        return name == null || (payment.isEmpty() && name.equals(guess));
+    }
+
+    /** Whether a refund or a dispute waits for that, or is on its way to the ledger. */
     boolean awaitsPayment() {
-        return name == null
-                ? !owed().isEmpty()
-                : owed().stream().anyMatch(one -> adjustments().of(one) == Verdict.COUNTS);
+        if (name != null && lacksPayment()) return !entries.isEmpty();
+        List<Adjustment> owed = owed();
+        return !owed.isEmpty()
+                && (name == null || owed.stream().map(adjustments()::of).anyMatch(Verdict.COUNTS::equals));
+    }
+
+    /** How the ledger lists it, if it has waited for too long under a key. */
+    Optional<String> described(Adjustment one) {
+        return one.notice(charge(one.currency())).map(Notice::describe);
     }
 
     MissingRefunds missingRefunds() {

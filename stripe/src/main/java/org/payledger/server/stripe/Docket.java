@@ -1,6 +1,7 @@
 package org.payledger.server.stripe;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -9,6 +10,7 @@ import java.util.stream.Stream;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Charge;
+import org.payledger.ledger.protocol.Reply;
 import org.payledger.server.http.Problem;
 import org.payledger.server.routing.BackgroundGateway;
 
@@ -30,12 +32,24 @@ record Docket(BackgroundGateway ledger, ChargeFiles files, boolean ignoreUnnamed
                 requestsOutliveCharges).of(file);
     }
 
-    /** Withdraws the exceptions of what waits for a charge's name, and returns the ids of those that an operator had closed. */
-    List<String> takeWaiting(ChargeFile file) {
-        return file.waiting().stream().filter(one -> file.listed.contains(Complaints.waiting(one)))
-                .filter(one -> ledger.call(gateway -> gateway.notices.withdrawOrFindClosed(Case.Kind.UNMATCHED, file.id,
-                        Complaints.waiting(one))).join())
-                .map(Adjustment::id).distinct().limit(ChargeFile.MAX_ENTRIES).toList();
+    /**
+     * Call it before a file that {@link ChargeFile#lacksPayment} sends what has waited. It withdraws the exceptions of those, and
+     * notes the ones that an operator had closed first.
+     */
+    void takeWaiting(ChargeFile file) {
+        Stream<String> closed = file.all().stream().filter(one -> wasClosed(file, one)).map(Adjustment::id);
+        file.closed = Stream.concat(file.closed.stream(), closed).distinct().limit(ChargeFile.MAX_ENTRIES).toList();
+    }
+
+    private boolean wasClosed(ChargeFile file, Adjustment one) {
+        PaymentName key = file.name;
+        Optional<Reply> withdrawn = key == null
+                ? Optional.of(Complaints.waiting(one)).filter(file.listed::contains).map(text -> ledger
+                        .call(gateway -> gateway.notices.withdraw(Case.Kind.UNMATCHED, file.id, text)).join())
+                : file.described(one)
+                        .map(text -> ledger.call(gateway -> gateway.notices.withdrawUnmatched(key.text(), text))
+                                .join());
+        return withdrawn.filter(Reply.Kept.class::isInstance).isPresent();
     }
 
     /**

@@ -37,6 +37,8 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
                 opened.save();
                 continue;
             }
+            if (file.name != null && file.lacksPayment()) docket().takeWaiting(file);
+            if (sighting.name() != null) file.guess = null;
             if (sighting.endsIntentThatLeft(file, new Naming(ledger, file)::meansNone))
                 return follow(sighting.withoutCharge());
             agrees &= new Naming(ledger, file).heedCancellation(sighting);
@@ -85,9 +87,10 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
 
     /** Call it once the file is saved. A notification that has come since the search may have found nothing waiting. */
     private boolean hasMissedItsNotification(ChargeFile file) {
-        if (file.name != null || file.id.isEmpty() || !file.awaitsPayment() || !hasVersion8()) return false;
+        if (!file.lacksPayment() || file.id.isEmpty() || !file.awaitsPayment() || !hasVersion8()) return false;
         return (!file.account.isEmpty() && !files.leads(ledger, file.id).addAccount(file.account))
-                || new KnownCharges(ledger).nameOf(file, files).isPresent();
+                || new KnownCharges(ledger).nameOf(file, files).filter(name -> file.name == null || !name.byKey())
+                        .isPresent();
     }
 
     private boolean hasVersion8() {
@@ -144,9 +147,12 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
                         .forEach(refund -> file.learn(refund.id(), Nature.RELEASE));
             }
         }
-        if (file.name == null && !file.id.isEmpty() && (adjusts || moved || file.state.failed())) {
+        if (file.lacksPayment() && !file.id.isEmpty() && (adjusts || moved || file.state.failed())) {
             PaymentName known = new KnownCharges(ledger).nameOf(file, files).orElse(null);
-            if (known != null && hasVersion8()) file.closed = docket().takeWaiting(file);
+            if (file.name == null && known != null && hasVersion8()) {
+                docket().takeWaiting(file);
+                if (known.byKey()) file.guess = known;
+            }
             agrees &= naming.add(known);
         }
         file.labels = file.labels.judged(naming::allows);

@@ -17,10 +17,12 @@ import org.payledger.server.stripe.ChargeFile.Entry;
  * @param listed more of the exceptions that may be open, in a file that release 0.5.0 wrote
  * @param settled see {@link ChargeFile#settled}
  * @param closed see {@link ChargeFile#closed}, or null if there are none
+ * @param guess see {@link ChargeFile#guess}
  */
 record Margin(RefundNotes notes, List<String> listed, List<String> settled, Moves moves,
-        @Since(6) @Nullable Labels labels, @Since(8) @Nullable List<String> closed) {
-    static final Margin EMPTY = new Margin(RefundNotes.NONE, List.of(), List.of(), Moves.NONE, null, null);
+        @Since(6) @Nullable Labels labels, @Since(8) @Nullable List<String> closed,
+        @Since(8) @Nullable PaymentName guess) {
+    static final Margin EMPTY = new Margin(RefundNotes.NONE, List.of(), List.of(), Moves.NONE, null, null, null);
 
     private static final Codec<Margin> CODEC = Codec.of(Margin.class);
 

@@ -4,14 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stripe.model.Event;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.ledger.model.Hashes;
+import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.protocol.Reply;
 
 /**
  * A charge's label leaves an unpaid key while a second node has one of its events in hand. That node is paused before
@@ -148,6 +154,42 @@ class StripeMovesTest extends StripeScript {
             race.pay(race.second);
             assertThat(race.states()).as(race.first).containsExactly("pending 500", "succeeded 500");
         });
+    }
+
+    /** As after a forced quorum of the first key's shard, the file has moved and that key knows nothing of it. */
+    @Test
+    void aRepeatOfTheEditFailsAPaymentThatTookTheChargeSinceItsDepartureWasLost() {
+        var race = new Race(0);
+        race.pay(race.second);
+        List<Event> edit = race.label(race.second);
+        OpenFile opened = new ChargeFiles().open(rig.background, "", race.sale.charge.getId());
+        opened.file.name = new PaymentName(race.second, true);
+        opened.file.moves = opened.file.moves.towards(null, 1).withNoticesUnder(race.first)
+                .finishedBy(Envelope.of(StripeApi.read(edit.getFirst().toJson().getBytes(StandardCharsets.UTF_8))));
+        assertThat(opened.save()).isTrue();
+        race.pay(race.first);
+        rig.send(edit);
+        assertThat(race.states()).containsExactly("failed 0", "succeeded 500");
+    }
+
+    @Test
+    void aDepartureIsNeverListedAndEndsWithAKeysLife() throws InterruptedException {
+        var race = new Race(0);
+        race.pay(race.second);
+        rig.send(race.label(race.second));
+        rig.ledger.skip(Duration.ofDays(2));
+        rig.tendUntil(() -> rig.exceptionKinds().contains("unmatched"));
+        assertThat(waitingUnder(race.first)).as("the departure and its repeat").isEqualTo(2);
+        rig.expireKeys();
+        rig.tendUntil(() -> waitingUnder(race.first) == 0);
+        assertThat(rig.exceptions()).asString().doesNotContain("payment.failed");
+    }
+
+    private int waitingUnder(String text) {
+        KeyHash key = KeyHash.of(Hashes.sha256(), text);
+        Reply reply = rig.background.call(gateway -> gateway.calls.atOwner(key.slot(),
+                shard -> gateway.calls.read(shard, new Query.ParkedNotices(key, true, 0)))).join();
+        return reply instanceof Reply.Notices found ? found.page().notices().size() : 0;
     }
 
     @ParameterizedTest

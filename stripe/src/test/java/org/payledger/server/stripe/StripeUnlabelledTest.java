@@ -6,6 +6,7 @@ import com.stripe.model.Event;
 import com.stripe.model.Refund;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -164,6 +165,21 @@ class StripeUnlabelledTest extends StripeScript {
         rig.push();
         assertThat(rig.available("card")).isEqualTo(3_000);
         assertThat(rig.exceptions()).singleElement().asString().contains("refund.failed");
+    }
+
+    /** The notification is sent again by id, as its own exception asks. */
+    @ParameterizedTest
+    @CsvSource({"typo, 0, false", "typo, 2, false", "typo, 2, true", "card, 2, false", "card, 2, true"})
+    void aNotificationWhoseKeyDidNotPayInTimeMayBeCorrected(String key, int days, boolean closed)
+            throws InterruptedException {
+        Sale sale = unlabelled("usd");
+        dispute(sale);
+        assertThat(notify("payment_key", key, sale)).isEqualTo(202);
+        rig.ledger.skip(Duration.ofDays(days));
+        if (days > 0) rig.tendUntil(() -> rig.exceptions().toString().contains("dispute."));
+        if (closed) rig.exceptions().forEach(_ -> closeFirstException());
+        confirm(rig.payByCard("card", 5_000), sale);
+        assertThat(rig.available("card")).isEqualTo(closed ? 5_000 : 3_000);
     }
 
     @Test

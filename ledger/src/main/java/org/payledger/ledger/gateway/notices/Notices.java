@@ -115,15 +115,11 @@ public final class Notices {
         return calls.start(calls.shardOf(SlotMap.slotOf(flag.subject())), flag).thenCompose(this::refer);
     }
 
+    /** From cluster version 8, the reply is {@link Reply.Kept} if an operator has closed the matter. */
     public CompletableFuture<Reply> withdraw(Case.Kind kind, String subject, String detail) {
         Command.Flag flag = flagOf(kind, subject, detail);
         return calls.atOwner(SlotMap.slotOf(flag.subject()),
                 shard -> calls.write(shard, new Command.Withdraw(flag, null)));
-    }
-
-    /** Withdraws a matter, and tells whether an operator had closed it first. It needs cluster version 8. */
-    public CompletableFuture<Boolean> withdrawOrFindClosed(Case.Kind kind, String subject, String detail) {
-        return withdraw(kind, subject, detail).thenApply(Reply.Kept.class::isInstance);
     }
 
     public CompletableFuture<Reply> withdrawUnmatched(String key, String detail) {
