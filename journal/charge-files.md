@@ -39,7 +39,7 @@ We sorted the adapter's rules by one question: would another processor need it t
 | The order of a dispute's reports, and [its money after a win](whole-dispute-reports.md) | The ledger | |
 | Whether a dismissal ends a dispute, or only an inquiry | The ledger | The file decided by what it had heard so far. So a dispute that was opened, prevented and opened again ended as open or as lost, by the order of its events |
 | What a failed charge had paid out | The ledger | The manual promised that exception for every processor, and only Stripe's charges got it. It is now listed in the notice's own commit, and the model expects it |
-| Which payment a charge belongs to | The adapter | That is the index |
+| Which payment a charge belongs to | The adapter | That is the index. From version 8, [a key's shard decides](moving-a-charge.md) whether a charge may leave it |
 | Whether a refund only released an authorisation, and so which refunds wait | The adapter | It is a reading of Stripe's older format, which needs the capture's event |
 | Which events are missing, and which refunds have come back | The adapter | It asks Stripe |
 

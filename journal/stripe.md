@@ -46,6 +46,8 @@ A charge that names no payment used to be ignored, as some other system's. But a
 now an exception, and an account that is really shared says so. An exception for a refund that waits is listed at once
 and withdrawn when its charge comes. Listing it only after a delay would be quieter, but needs a sweep over the files.
 
+From cluster version 8, what waits for an unlabelled charge is [picked up by the notification that names it](early-stripe-events.md).
+
 ## Connected accounts
 
 Refusing every connected account's charge that names only a key is the only rule that can never move the wrong payment.

@@ -1,6 +1,4 @@
-# A payment that is made while its charge's label moves stays failed
-
-This is still open.
+# A payment that is made while its charge's label moves stayed failed
 
 **Found by** an independent tester, a model.
 
@@ -13,8 +11,6 @@ in between has taken the charge's waiting success, so the failure is an ordinary
 **What was tried.** A build looked at the key once more just before it saved the move, and began again if it had paid. The script then hit it in
 84 of 300 tries, so most of the window lies after that look. It was not kept.
 
-**What might work.** The key's shard must decide. It would ignore a departure for a payment that has the charge already, and the adapter would
-then move the file back. But if the second key has paid, or a forced quorum has lost the first departure, that failure is what keeps one
-charge from confirming two payments. This was not built.
+**Fix.** From cluster version 8, [the key's shard decides](../moving-a-charge.md). A payment that has the charge refuses its departure, and the charge stays.
 
-**Test.** `StripeEarlyChargesTest.aPaymentThatIsMadeWhileItsChargeLeavesGetsThatBack`, which is expected to fail.
+**Test.** `StripeEarlyChargesTest.aPaymentThatIsMadeWhileItsChargeLeavesGetsThatBack` and `StripeMovesTest`.

@@ -12,7 +12,7 @@ the key had a payment, and left the charge there.
 under that key, until that is known to be done.
 
 **Test.** `StripeNamesTest.aChargeWhoseRelabellingIsCutOffConfirmsOnePayment` fails without the fix.
-`aMoveThatWasSavedIsFinishedByTheNextEvent` covers a cut after the save.
+`aMoveThatWasSavedBeforeVersion8IsFinishedByTheNextEvent` covers a cut after the save.
 
 **Cost.** After such a cut, the charge may confirm its first payment until Stripe sends the event again. The key is kept
 among the file's exceptions, so that the format stays that of 0.4.0. A node of that release drops it, and the charge then

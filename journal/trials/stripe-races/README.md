@@ -2,6 +2,8 @@
 
 Both passed the adapter's own tests, and a tester, a model, then broke them on real processes.
 
+The bugs have since been fixed by [generations](../../moving-a-charge.md) and by [a look at the notification](../../early-stripe-events.md).
+
 | Patch | Idea | What the tester found |
 |---|---|---|
 | `conditional-departure.patch` | The key's shard decides whether a relabelled charge leaves a payment that was just made | The first key's payment still failed in 9 of 735 races, against 395 of 985 without the patch, and in 26 of 72 when a node was paused with the same event in hand. The slower node's probe is an unconditional success. A spared payment would have to refuse that charge's later keyed notices |

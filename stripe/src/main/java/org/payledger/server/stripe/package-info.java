@@ -6,6 +6,9 @@
  * refunds and disputes, moved money. A <em>release</em> is the refund by which older API versions report an amount that
  * was never captured. A <em>dismissal</em> is the closing of a dispute for which nothing was withdrawn. What the file cannot yet place waits in it, and is an exception meanwhile.
  *
+ * <p>A charge that moves from an unpaid key sends a <em>departure</em> there first, and each notice under a key bears the file's
+ * <em>generation</em>, so that key's shard can refuse a stale one. A <em>lead</em> lets an unlabelled charge and a notification find each other.
+ *
  * <p>The file holds only what is needed to read Stripe's format. What notices mean for a payment, in any order, is the ledger's
  * to decide, as it is for every processor. {@link org.payledger.server.stripe.OldDisputes} is the exception, during an upgrade.
  *
