@@ -1,15 +1,16 @@
 package org.payledger.server.api;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.notices.Delivery;
 import org.payledger.server.http.Routes;
-import org.payledger.server.routing.BackgroundGateway;
 
 /** What a processor's adapter does before and after a notification in the ledger's own format is delivered. */
 @FunctionalInterface
 public interface NotificationFilter {
-    NotificationFilter NONE = (_, _, delivery) -> delivery.get();
+    NotificationFilter NONE = (_, _, _, delivery) -> delivery.get();
 
     /** The one that an adapter has provided with its own endpoints, if any. */
     static NotificationFilter of(Routes routes) {
@@ -17,6 +18,6 @@ public interface NotificationFilter {
     }
 
     /** It is called, runs the delivery and completes on the gateway's thread. */
-    CompletableFuture<Delivery> around(Notification notification, BackgroundGateway ledger,
+    CompletableFuture<Delivery> around(Notification notification, Gateway gateway, Executor thread,
             Supplier<CompletableFuture<Delivery>> delivery);
 }

@@ -9,7 +9,6 @@ import org.payledger.server.http.Fields;
 import org.payledger.server.http.Permission;
 import org.payledger.server.http.Request;
 import org.payledger.server.http.Routes;
-import org.payledger.server.routing.BackgroundGateway;
 
 /** Signed facts from the processor, singly and in batches. */
 final class NotificationRoutes {
@@ -47,7 +46,7 @@ final class NotificationRoutes {
 
     private CompletableFuture<Delivery> deliver(Request request, Notification notification) {
         Gateway gateway = request.gateway();
-        return filter.around(notification, new BackgroundGateway(gateway, request.eventLoop()),
+        return filter.around(notification, gateway, request.eventLoop(),
                 () -> notification.deliver(gateway, request::wanted));
     }
 

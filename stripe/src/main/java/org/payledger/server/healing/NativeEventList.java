@@ -41,7 +41,7 @@ public record NativeEventList(Remote remote, NotificationFilter filter, Executor
             Notification notification = Notification.read(Fields.parse(raw.json()));
             long listedMicros = window.to() * 1_000_000;
             Supplier<CompletableFuture<Delivery>> filtered = () -> list.filter.around(notification,
-                    new BackgroundGateway(gateway, list.thread), () -> notification.deliver(gateway, listedMicros));
+                    gateway, list.thread, () -> notification.deliver(gateway, listedMicros));
             SeenEvents known = list.seen;
             if (known == null || !notification.byKey()) return filtered.get();
             Supplier<CompletableFuture<Boolean>> deliver = () -> filtered.get()

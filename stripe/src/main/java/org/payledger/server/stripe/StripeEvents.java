@@ -6,6 +6,7 @@ import java.time.InstantSource;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.payledger.ledger.gateway.Gateway;
@@ -77,16 +78,17 @@ final class StripeEvents {
     }
 
     /** As {@link NotificationFilter#around}, it applies what has waited for a notification that names its charge. */
-    CompletableFuture<Delivery> around(Notification notification, BackgroundGateway ledger,
+    CompletableFuture<Delivery> around(Notification notification, Gateway gateway, Executor thread,
             Supplier<CompletableFuture<Delivery>> delivery) {
         Charge charge = Notice.chargeOf(notification.notice());
         if (charge == null || !notification.notice().collects()
-                || ledger.gateway().clusterVersion() < Gateway.VERSION_8)
+                || gateway.clusterVersion() < Gateway.VERSION_8)
             return delivery.get();
+        var ledger = new BackgroundGateway(gateway, thread);
         var early = new EarlyEvents(ledger, files, event -> follower(event, ledger), charge.id(),
                 new PaymentName(notification.payment(), notification.byKey()));
         return CompletableFuture.supplyAsync(() -> early.around(delivery), Thread::startVirtualThread)
-                .whenCompleteAsync((_, _) -> {}, ledger.thread());
+                .whenCompleteAsync((_, _) -> {}, thread);
     }
 
     private Follower follower(Envelope event, BackgroundGateway ledger) {

@@ -9,16 +9,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.payledger.ledger.model.Charge;
-import org.payledger.ledger.model.Notice;
-import org.payledger.server.api.Notification;
 import org.payledger.server.api.TestProcessor;
-import org.payledger.testkit.KnownIssue;
 
 /** Charges with no label, which the ledger knows from notifications in its own format. */
 class StripeUnlabelledTest extends StripeScript {
@@ -98,9 +95,12 @@ class StripeUnlabelledTest extends StripeScript {
 
     /** The letters are the dispute, the notification and the payment. */
     @ParameterizedTest
-    @CsvSource({"DNP, false", "NDP, false", "DPN, false", "DNP, true", "NDP, true"})
-    void theNotificationMayNameAKeyOrAHoldThatHasYetToPay(String order, boolean isHold) throws IOException {
+    @CsvSource({"DNP, false,", "NDP, false,", "DPN, false,", "DNP, true,", "NDP, true,", "DNP, false, acct_seller",
+            "NDP, false, acct_seller"})
+    void theNotificationMayNameAKeyOrAHoldThatHasYetToPay(String order, boolean isHold, @Nullable String account)
+            throws IOException {
         restart(true, true);
+        rig.account.connected = account;
         Sale sale = unlabelled("usd");
         String hold = isHold ? rig.hold("card", 5_000) : "";
         for (char step : order.toCharArray()) {
