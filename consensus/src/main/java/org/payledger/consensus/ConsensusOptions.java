@@ -17,7 +17,7 @@ import java.time.Duration;
  * @param startedAtNanos when this process started, by the loops' monotonic clock
  */
 public record ConsensusOptions(Path directory, Path witnessDirectory, Duration electionTimeout, Duration benchAfter,
-        long checkpointLogBytes, boolean thrifty, String bootId, long startedAtNanos) {
+        long checkpointLogBytes, LogRoom logRoom, boolean thrifty, String bootId, long startedAtNanos) {
     /** It is well past the time in which a process that restarts comes back sure. */
     public static final Duration BENCH_AFTER = Duration.ofSeconds(10);
 }

@@ -26,6 +26,13 @@ public record Entry(Position position, Kind kind, byte[] data) {
         return new Entry(new Position(term, previous.index() + 1, mixed == 0 ? 1 : mixed), kind, data);
     }
 
+    /** Whether it comes straight after a position. An entry with no hash shows that by its index alone. */
+    public boolean follows(Position previous) {
+        return position.hash() == 0
+                ? index() == previous.index() + 1
+                : position.equals(after(previous, position.term(), kind, data).position());
+    }
+
     public long index() {
         return position.index();
     }

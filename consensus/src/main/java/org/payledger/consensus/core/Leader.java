@@ -237,9 +237,9 @@ public final class Leader implements Role {
         if (follower != null && reject.round() > 0) follower.rejected(reject, rounds.next());
     }
 
-    void loaded(int node, List<Entry> entries) {
-        Progress follower = followers.get(node);
-        if (follower != null) follower.loaded(entries);
+    void loaded(Ready.Load load, List<Entry> entries) {
+        Progress follower = followers.get(load.forNode());
+        if (follower != null) follower.loaded(load, entries);
     }
 
     /** Only an entry of this term is committed by counting. Those before it follow. */

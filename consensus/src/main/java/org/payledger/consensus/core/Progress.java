@@ -43,6 +43,7 @@ final class Progress {
     private final Raft raft;
     private final Leader leader;
     private final RaftLog log;
+    private final OldEntries old;
     private long next;
     /** The round that is being timed, or 0. */
     private long timedRound;
@@ -68,6 +69,7 @@ final class Progress {
         this.node = node;
         this.voice = voice;
         log = raft.log;
+        old = new OldEntries(raft, node);
         heardAt = raft.now;
         resumedAfter = log.last().index();
         next = resumedAfter + 1;
@@ -99,11 +101,12 @@ final class Progress {
     }
 
     boolean needsCheckpoint() {
-        return next <= log.base().index();
+        return lacksOldEntries() && (next < log.oldest() + (isAtOffer() ? 0 : 1) || old.isStuck());
     }
 
     long unsentBytes() {
-        return needsCheckpoint() ? 0 : log.bytesBetween(next - 1, log.last().index());
+        if (lacksOldEntries()) return needsCheckpoint() ? 0 : Long.MAX_VALUE;
+        return log.bytesBetween(next - 1, log.last().index());
     }
 
     /**
@@ -127,6 +130,7 @@ final class Progress {
         }
         match = Math.max(match, ack.match());
         applied = Objects.requireNonNullElse(ack.applied(), 0L);
+        old.hasApplied(applied);
         next = Math.max(next, match + 1);
         if (match >= log.checkpoint().index()) offered = null;
         pastOffer |= offered != null && match > offered.index();
@@ -139,23 +143,29 @@ final class Progress {
         resumedAfter = Math.min(reject.hint(), log.last().index());
         match = Math.min(match, resumedAfter);
         next = resumedAfter + 1;
+        old.forgetAfter(resumedAfter);
         resumedInRound = nextRound;
     }
 
-    void loaded(List<Entry> entries) {
+    void loaded(Ready.Load load, List<Entry> entries) {
+        if (load.old()) {
+            old.loaded(load.from(), next, entries);
+            return;
+        }
         loading = false;
         loaded = entries;
     }
 
     /** Sends the entries that the follower lacks, as far as its window allows, and says whether there were any. */
     boolean sendEntries(long inRound, boolean prompt) {
+        if (lacksOldEntries()) return !needsCheckpoint() && sendOldEntries(inRound, prompt);
         boolean sent = false;
-        while (next <= log.last().index() && !needsCheckpoint() && hasRoom()) {
+        while (next <= log.last().index() && hasRoom()) {
             boolean farBehind = log.bytesBetween(next - 1, Math.max(next - 1, log.commit())) > Leader.NEAR_BYTES;
             if (farBehind && allowance <= 0) break;
             List<Entry> entries = take();
             if (entries.isEmpty()) break;
-            send(inRound, append(inRound, prompt, entries));
+            send(inRound, append(inRound, prompt, log.at(next - 1), entries));
             if (farBehind) allowance -= log.bytesBetween(next - 1, next - 1 + entries.size());
             next += entries.size();
             sent = true;
@@ -166,11 +176,12 @@ final class Progress {
     /** A heartbeat names the last entry that was sent, so a follower that missed any rejects it. */
     void sendHeartbeat(long inRound, boolean prompt) {
         if (!needsCheckpoint()) {
-            send(inRound, append(inRound, prompt, List.of()));
+            Position previous = lacksOldEntries() ? oldPrevious() : log.at(next - 1);
+            if (previous != null) send(inRound, append(inRound, prompt, previous, List.of()));
             return;
         }
         // A copy that has begun may go on for as long as the log reaches back to it.
-        boolean stands = offered != null && !pastOffer && offered.index() >= log.base().index()
+        boolean stands = offered != null && !pastOffer && offered.index() + 1 >= log.oldest()
                 && wasHeardWithin(Leader.COPY_SILENCE_NANOS);
         if (!stands) offeredAt = raft.now;
         offered = stands ? offered : log.checkpoint();
@@ -185,21 +196,50 @@ final class Progress {
 
     /** Whether a message with no entries would let it apply more of those. */
     boolean lacksNews() {
-        return isAwaited() && released < Math.min(releasable(), next - 1) && !needsCheckpoint();
+        return isAwaited() && released < Math.min(releasable(), next - 1) && !lacksOldEntries();
     }
 
     /** It repeats the last round and asks for no answer, so it takes the place of no heartbeat. */
     void sendNews() {
-        raft.send(node, append(sentRound, false, List.of()));
+        raft.send(node, append(sentRound, false, log.at(next - 1), List.of()));
     }
 
-    private Message.Append append(long inRound, boolean prompt, List<Entry> entries) {
+    private boolean lacksOldEntries() {
+        return next <= log.base().index();
+    }
+
+    private boolean isAtOffer() {
+        return offered != null && offered.index() == next - 1;
+    }
+
+    private @Nullable Position oldPrevious() {
+        if (offered != null && isAtOffer()) old.startAfter(offered);
+        return old.at(next - 1);
+    }
+
+    private boolean sendOldEntries(long inRound, boolean prompt) {
+        if (allowance <= 0 || !wasHeardWithin(raft.timing.solitude())
+                || !old.hasRoom(match, (long) WINDOW_APPENDS * APPEND_BYTES)) {
+            return false;
+        }
+        Position previous = oldPrevious();
+        if (previous == null) return false;
+        List<Entry> entries = old.take(next);
+        if (entries.isEmpty()) return false;
+
+        send(inRound, append(inRound, prompt, previous, entries));
+        allowance -= entries.stream().mapToLong(entry -> entry.data().length).sum();
+        next += entries.size();
+        return true;
+    }
+
+    private Message.Append append(long inRound, boolean prompt, Position previous, List<Entry> entries) {
         List<Message.Held> holdings = lacksHoldings ? raft.holdings.of(log.members()) : null;
         lacksHoldings = false;
         long releasable = releasable();
         // A follower takes a commit only as far as the entries that it has been sent.
         released = Math.min(releasable, next - 1 + entries.size());
-        return new Message.Append(raft.term(), inRound, prompt, log.commit(), log.at(next - 1), entries, holdings,
+        return new Message.Append(raft.term(), inRound, prompt, log.commit(), previous, entries, holdings,
                 releasable > log.commit() ? releasable : null);
     }
 
@@ -222,7 +262,8 @@ final class Progress {
         if (!fromDisk.isEmpty() && fromDisk.getFirst().index() == next && log.holds(fromDisk.getLast().position())) {
             return fromDisk;
         }
-        if (!loading) raft.load(node, next, Math.min(log.evicted(), log.endOfRun(next, APPEND_BYTES)));
+        if (!loading)
+            raft.load(new Ready.Load(node, next, Math.min(log.evicted(), log.endOfRun(next, APPEND_BYTES)), false));
         loading = true;
         return List.of();
     }
@@ -231,6 +272,7 @@ final class Progress {
         if (voice == null || voice.nonce() != heard.nonce()) {
             voice = heard;
             match = 0;
+            old.forgetAfter(0);
             round = 0;
         }
         if (voice.trust().compareTo(heard.trust()) < 0) voice = heard;

@@ -269,7 +269,7 @@ public final class Raft {
 
     /** Answers a {@link Ready.Load} with as many of its entries as the disk still had. */
     public void loaded(Ready.Load load, List<Entry> entries) {
-        if (role instanceof Leader leader) leader.loaded(load.forNode(), entries);
+        if (role instanceof Leader leader) leader.loaded(load, entries);
     }
 
     /** Asks for a write even if there is no entry for it, which records the commit index. */
@@ -360,8 +360,8 @@ public final class Raft {
         outbox.add(new Ready.Send(to, message));
     }
 
-    void load(int forNode, long from, long to) {
-        loads.add(new Ready.Load(forNode, from, to));
+    void load(Ready.Load load) {
+        loads.add(load);
     }
 
     void append(Entry entry) {

@@ -44,6 +44,8 @@ public final class RaftLog {
     private long submitted;
     private long synced;
     private long evicted;
+    private long keptFrom = Long.MAX_VALUE;
+    private long lostUpTo;
 
     /**
      * Takes up what is on disk.
@@ -71,6 +73,21 @@ public final class RaftLog {
 
     public Position base() {
         return slots.getFirst().position;
+    }
+
+    /** The first entry that the disk can supply. Nothing about those up to the base is in memory. */
+    public long oldest() {
+        return Math.min(base().index() + 1, Math.max(keptFrom, lostUpTo + 1));
+    }
+
+    /** Says that the disk has every entry from an index on. */
+    public void keptFrom(long index) {
+        keptFrom = index;
+    }
+
+    /** Says that an entry before the base cannot be read after all. */
+    void lostUpTo(long index) {
+        lostUpTo = Math.max(lostUpTo, index);
     }
 
     public Position last() {

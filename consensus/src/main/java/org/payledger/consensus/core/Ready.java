@@ -17,6 +17,10 @@ public record Ready(List<Send> messages, @Nullable Write write, List<Load> loads
     /** The entries replace any that the log has from the first one's index on. */
     public record Write(HardState state, long commit, List<Entry> entries) {}
 
-    /** Asks for entries that are no longer in memory, to be given to {@link Raft#loaded}. */
-    public record Load(int forNode, long from, long to) {}
+    /**
+     * Asks for entries that are no longer in memory, to be given to {@link Raft#loaded}.
+     *
+     * @param old whether the range ends at the log's base. Any number of its first entries will do, and none means that they have gone
+     */
+    public record Load(int forNode, long from, long to, boolean old) {}
 }

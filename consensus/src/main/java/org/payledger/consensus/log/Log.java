@@ -35,6 +35,8 @@ public final class Log implements Closeable {
     }
 
     private static final int MAX_ZEROS_AHEAD = 1 << 20;
+    /** Thousands of shelved files may become needless at once, and other work must not wait until all are deleted. */
+    private static final int MOST_DROPPED = 16;
 
     private final int segmentBytes;
     private final SegmentFiles files;
@@ -185,7 +187,7 @@ public final class Log implements Closeable {
             if (slot == null) break;
             left -= slot.length();
             try {
-                entries.add(read(slot, earlier));
+                entries.add(read(slot.segment(), slot.offset(), slot.length(), index, earlier));
             } catch (ClosedChannelException e) {
                 if (contents.slot(index) != null) throw e;
                 break;
@@ -245,16 +247,40 @@ public final class Log implements Closeable {
         return shelf.hasUpTo(wantedAfter);
     }
 
+    /** The first entry from which {@link #readOld} has them all. It does not block. */
+    public long oldestIndex() {
+        return shelf.startOfRunTo(contents.firstIndex());
+    }
+
+    /** What the entries after an index take on disk, with the shelved ones. Only the thread that shelves may call it. */
+    public long bytesKeptAfter(long index) throws IOException {
+        return shelf.bytesAfter(index) + bytesAfter(index);
+    }
+
+    /** The same for all that is shelved. */
+    public long shelvedBytes() throws IOException {
+        return shelf.bytesAfter(0);
+    }
+
+    /** Deletes shelved files, oldest first, until they take no more than so many bytes. */
+    public void shrinkShelfTo(long bytes) throws IOException {
+        while (shelvedBytes() > bytes)
+            shelf.dropOneUpTo(Long.MAX_VALUE);
+    }
+
+    /** Whether a file under a log's directory is a shelved one. */
+    public static boolean isShelved(Path directory, Path file) {
+        return file.startsWith(Shelf.directoryIn(directory));
+    }
+
     /**
-     * Keeps the wanted files among those that {@link #tidy} is about to give up, unless the log would then take more than so many
-     * bytes. It deletes those that it no longer keeps.
+     * Keeps the files with entries after an index, among those that {@link #tidy} is about to give up. It deletes some of those
+     * that it no longer keeps.
      */
-    public void shelve(Position firstKept, long wantedAfter, long mostBytes) throws IOException {
-        shelf.dropUpTo(wantedAfter);
-        if (wantedAfter >= firstKept.index() || shelf.bytes() + bytesAfter(wantedAfter) >= mostBytes) {
-            shelf.dropUpTo(Long.MAX_VALUE);
-            return;
-        }
+    public void shelve(Position firstKept, long wantedAfter) throws IOException {
+        int dropped = 0;
+        while (dropped < MOST_DROPPED && shelf.dropOneUpTo(wantedAfter))
+            dropped++;
         if (active == null || !leadsTo(firstKept)) return;
         for (Segment oldest; (oldest = files.obsolete(firstKept.index())) != null;) {
             long last = contents.lastIndexIn(oldest);
@@ -275,11 +301,10 @@ public final class Log implements Closeable {
         return current != null && current.end > Math.min(MAX_ZEROS_AHEAD, segmentBytes / 2) && !files.hasSpare();
     }
 
-    private static Entry read(Contents.Slot slot, Format earlier) throws IOException {
-        Segment segment = slot.segment();
-        ByteBuffer body = Batch.body(segment.read(slot.offset(), slot.length()), 0, segment.number, slot.offset());
+    static Entry read(Segment segment, int offset, int length, long index, Format earlier) throws IOException {
+        ByteBuffer body = Batch.body(segment.read(offset, length), 0, segment.number, offset);
         if (body != null && Batch.decode(body, earlier) instanceof Change.Appended(Entry entry)) return entry;
-        throw new Damaged(segment.path, slot.entry().position() + " fails its checksum");
+        throw new Damaged(segment.path, "entry " + index + " fails its checksum");
     }
 
     private void write(List<Change> given) throws IOException {

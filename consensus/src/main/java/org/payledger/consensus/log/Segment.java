@@ -23,10 +23,18 @@ final class Segment implements Closeable {
     long highestIndex;
 
     Segment(Path directory, long number) throws IOException {
+        this(directory, number, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+    }
+
+    private Segment(Path directory, long number, StandardOpenOption... options) throws IOException {
         this.number = number;
         path = path(directory, number);
-        channel = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+        channel = FileChannel.open(path, options);
         allocated = (int) Math.min(channel.size(), Integer.MAX_VALUE / 2);
+    }
+
+    static Segment toRead(Path directory, long number) throws IOException {
+        return new Segment(directory, number, StandardOpenOption.READ);
     }
 
     static Path path(Path directory, long number) {

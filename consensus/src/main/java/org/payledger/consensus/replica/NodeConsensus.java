@@ -26,6 +26,7 @@ public final class NodeConsensus implements Consensus {
     private final Network network;
     private final Loops loops;
     private final Roster roster;
+    private final SharedRoom room;
     private final Map<Integer, LocalReplica<?>> replicas = new ConcurrentHashMap<>();
     private final Map<Integer, DiskFreshnessMarker> witnesses = new ConcurrentHashMap<>();
 
@@ -34,6 +35,7 @@ public final class NodeConsensus implements Consensus {
         this.options = options;
         this.network = network;
         this.loops = loops;
+        room = new SharedRoom(options.logRoom());
         network.receive(Service.RAFT, this::receive);
         network.serve(Service.RECOVERY, this::answer);
     }
@@ -74,7 +76,7 @@ public final class NodeConsensus implements Consensus {
         Site site = site(group, () -> peers);
         CompletableFuture<Void> closed = replica == null ? CompletableFuture.completedFuture(null) : replica.close();
         return closed.thenCompose(_ -> onLoop(site, () -> Retirement.retire(site)))
-                .thenRun(() -> replicas.remove(group));
+                .thenRun(() -> replicas.remove(group)).thenRun(() -> room.note(group, 0));
     }
 
     @Override
@@ -91,7 +93,8 @@ public final class NodeConsensus implements Consensus {
     private Site site(int group, Supplier<? extends Collection<Integer>> peers) {
         DiskFreshnessMarker witness = witnesses.computeIfAbsent(group,
                 _ -> new DiskFreshnessMarker(options.witnessDirectory().resolve("group-" + group), options.bootId()));
-        return new Site(group, options, network, loops.ofShard(group), loops.all().size(), witness, peers, roster);
+        return new Site(group, options, network, loops.ofShard(group), loops.all().size(), witness, peers, roster,
+                room);
     }
 
     private static CompletableFuture<Void> onLoop(Site site, Supplier<CompletableFuture<Boolean>> action) {

@@ -186,6 +186,7 @@ public final class ReplicaDirectory {
         Path target = setAside.resolve(root.getFileName() + UNCHECKED + copiedIndex);
         Disk.deleteTree(target);
         List<Path> files = new ArrayList<>(Disk.filesUnder(log()));
+        files.removeIf(file -> Log.isShelved(log(), file));
         if (own.index() > 0) files.addAll(Disk.filesUnder(checkpoints().directoryOf(own.index())));
         for (Path file : files) {
             Path kept = target.resolve(root.relativize(file));

@@ -43,6 +43,7 @@ record ReplicaFiles(Log log, Manifest checkpoint) implements Closeable {
                 throw new Halt(Halt.Remedy.STOP, directory.log() + " holds the data of node " + log.node()
                         + ", and this is node " + site.self() + ". Give each node its own data directory back");
             }
+            KeptLog.makeRoom(site, log);
             directory.note(log.state().lineage());
             directory.checkNotCondemned();
             var files = new ReplicaFiles(log, directory.checkpoints().latest(earlier::manifest));

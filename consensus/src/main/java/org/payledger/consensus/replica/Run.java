@@ -45,10 +45,10 @@ final class Run<A> {
     private final Jobs jobs;
     private final ReplicaClock clock;
     private final Consumer<ReplicaStatus> publish;
-    private final Log disk;
     private final Damage damage;
     private final Applier<A> applier;
     private final Reads reads;
+    private final Loads loads;
     private final CheckpointCopy copy;
     private final SoleVoter soleVoter;
     private final Abstention abstention;
@@ -70,7 +70,7 @@ final class Run<A> {
         this.publish = publish;
         this.damage = damage;
         loop = site.loop();
-        disk = files.log();
+        Log disk = files.log();
         lineage = disk.state().lineage();
         origin = clock.advance();
         long cacheBytes = Math.min(CACHE_BYTES, site.options().checkpointLogBytes() / 16);
@@ -84,6 +84,7 @@ final class Run<A> {
         tail = new Tail(jobs, log, disk, applier, machine);
         reads = new Reads(loop);
         checkpointer = new Checkpointer(site, jobs, raft, files, applier, machine, damage);
+        loads = new Loads(site, jobs, disk, damage, checkpointer::leaveBehind);
         selfCheck = new SelfCheck(site, jobs, log, disk, checkpointer, damage);
         copy = new CheckpointCopy(site, jobs, raft, checkpointer, applier, machine);
         soleVoter = new SoleVoter(site);
@@ -269,28 +270,11 @@ final class Run<A> {
         if (!jobs.hasEnded()) publish.accept(current);
     }
 
-    /** Reads entries for a follower. Damage to those that have been applied here is no reason to stop. */
     private void load(Ready.Load load) {
-        record Loaded(List<Entry> entries, @Nullable IOException failure) {}
-        boolean applied = load.from() <= applier.applied();
-        jobs.offload(Loop.Workers.URGENT, () -> {
-            try {
-                return new Loaded(disk.read(load.from(), load.to()), null);
-            } catch (Damaged | UnreadableFile e) {
-                if (!applied) throw e;
-                return new Loaded(List.of(), e);
-            }
-        }, loaded -> {
-            Runnable answer = () -> handle(() -> raft.loaded(load, loaded.entries));
-            if (loaded.failure == null) {
-                answer.run();
-                return;
-            }
-            if (loaded.failure instanceof Damaged) damage.ofLog = loaded.failure.getMessage();
-            damage.note(loaded.failure);
-            checkpointer.leaveBehind(load.to());
-            loop.schedule(site.timing().timeout(), answer);
-        });
+        Consumer<List<Entry>> answer = entries -> handle(() -> raft.loaded(load, entries));
+        if (load.old()) loads.readOld(load.from(), raft.log().base(), answer);
+        else
+            loads.read(load, load.from() <= applier.applied(), answer);
     }
 
     /** Ticks come anyway, so only a deadline before the next one needs a timer. */

@@ -136,6 +136,8 @@ final class Group {
     CompletableFuture<?> learning = CompletableFuture.completedFuture(true);
     double unruliness;
     long checkpointLogBytes = 1 << 20;
+    /** How much old log each node may keep for peers that are away. */
+    long logRoomBytes;
     boolean thrifty;
     /** How many followers are to apply each entry as soon as they may. */
     int hastened;
@@ -218,7 +220,7 @@ final class Group {
         SimulatedProcess process = machine.start(1 + node % 2);
         Loop loop = process.loops().ofShard(NUMBER);
         var options = new ConsensusOptions(data(node), machine.memory().root().resolve("witness"), TIMEOUT, benchAfter,
-                checkpointLogBytes, thrifty, Long.toString(machine.bootId()), loop.nanoTime());
+                checkpointLogBytes, _ -> logRoomBytes, thrifty, Long.toString(machine.bootId()), loop.nanoTime());
         return Consensus.start(options, new UnrulyNetwork(process.network(), loop, this),
                 process.loops(), new RosterOf(node));
     }

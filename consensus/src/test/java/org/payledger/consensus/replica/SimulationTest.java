@@ -2,6 +2,7 @@ package org.payledger.consensus.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -13,10 +14,20 @@ class SimulationTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 3, 5})
     void everyPromiseHoldsAndTheGroupRecovers(int size) {
+        runSeeds(size, UnaryOperator.identity());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void theSameWhileOldLogIsKeptForAbsentMembers(int size) {
+        runSeeds(size, Storm::withLogRoom);
+    }
+
+    private static void runSeeds(int size, UnaryOperator<Storm> kind) {
         long first = Long.getLong("seed", 0);
         for (long seed = first; seed < first + Integer.getInteger("seeds", 60); seed++) {
             try {
-                new Storm(seed, size).run();
+                kind.apply(new Storm(seed, size)).run();
             } catch (AssertionError | RuntimeException e) {
                 throw new AssertionError("seed " + seed + " of " + size + " replicas: " + e.getMessage(), e);
             }

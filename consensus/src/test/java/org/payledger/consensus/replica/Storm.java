@@ -57,6 +57,13 @@ final class Storm {
         if (random.nextBoolean()) group.benchAfter = Duration.ofMillis(random.nextInt(1, 1_000));
     }
 
+    /** Lets the nodes keep old log for each other, from a few stretches to more than a storm writes. */
+    Storm withLogRoom() {
+        group.checkpointLogBytes = 32 << 10;
+        group.logRoomBytes = group.checkpointLogBytes << random.nextInt(2, 12);
+        return this;
+    }
+
     /** Returns a hash of all that happened. */
     long run() {
         IntStream.range(0, machines).forEach(group::start);

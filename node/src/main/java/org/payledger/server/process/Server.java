@@ -24,6 +24,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.ConsensusOptions;
+import org.payledger.consensus.LogRoom;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.net.Mesh;
 import org.payledger.net.NettyLoop;
@@ -213,7 +214,8 @@ public final class Server implements AutoCloseable {
         }
         var consensus = new ConsensusOptions(directory.consensus(), directory.witness(config), tuning.electionTimeout(),
                 ConsensusOptions.BENCH_AFTER,
-                tuning.checkpointLogBytes(), /* thrifty= */ true, ThisMachine.bootId(), ThisMachine.startedAtNanos());
+                tuning.checkpointLogBytes(), LogRoom.on(directory.data()), /* thrifty= */ true, ThisMachine.bootId(),
+                ThisMachine.startedAtNanos());
         return new Node.Environment(loops.loops(), network, directory, maps, chart, consensus,
                 Storage.create(tuning.storeMemoryBytes(), tuning.indexMemoryBytes(), new SecureRandom()),
                 tuning.rebuildAfter(), registry,

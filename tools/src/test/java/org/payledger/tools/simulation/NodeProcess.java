@@ -95,7 +95,8 @@ final class NodeProcess {
         process.routeBy(() -> chart.layout().grid());
         Loops loops = process.loops();
         var consensus = new ConsensusOptions(directory.consensus(), witnessesOn(machine),
-                Tuning.DEFAULT.electionTimeout(), plan.benchAfter(), plan.checkpointLogBytes(), plan.thrifty(),
+                Tuning.DEFAULT.electionTimeout(), plan.benchAfter(), plan.checkpointLogBytes(),
+                _ -> plan.logRoomBytes(), plan.thrifty(),
                 Long.toString(machine.bootId()), loops.first().nanoTime());
         var environment = new Node.Environment(loops, process.network(), directory, maps, chart, consensus,
                 Storage.create(plan.storeMemoryBytes(), plan.indexMemoryBytes(), random), plan.rebuildAfter(),

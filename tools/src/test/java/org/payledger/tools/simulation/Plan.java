@@ -100,6 +100,11 @@ record Plan(int nodes, int replicas, int shards, int zones, int mostLoops, boole
         return Long.numberOfTrailingZeros(storeMemoryBytes) % 2 == 0 ? Long.MAX_VALUE : storeMemoryBytes >> 11;
     }
 
+    /** Half of the drawn plans have room to keep old log for an absent node. In the others, such a node copies a checkpoint. */
+    long logRoomBytes() {
+        return Long.numberOfTrailingZeros(checkpointLogBytes) % 2 == 0 ? 0 : 64 * checkpointLogBytes;
+    }
+
     /** The seeds that give a node up within seconds bench its replicas before that. */
     Duration benchAfter() {
         return Collections.min(List.of(ConsensusOptions.BENCH_AFTER, rebuildAfter.dividedBy(16)));
