@@ -8,31 +8,54 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.payledger.codec.Codec;
+import org.payledger.consensus.core.Invariant;
+import org.payledger.consensus.core.Lineage;
+import org.payledger.consensus.core.Position;
+import org.payledger.storage.DamagedStore;
+import org.payledger.storage.UnknownFormat;
 import org.payledger.storage.files.Disk;
+import org.payledger.storage.files.SealedFile;
 import org.payledger.storage.files.UnreadableFile;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The disk's side of copying a peer's checkpoint. A file need not be sent if this node has an equal one: in its own
- * checkpoint, in an interrupted copy, or in what it kept of a damaged replica. Every file is read back and checked. The
- * methods block, and one runs at a time.
+ * checkpoint, in an interrupted copy, or in what it kept of a damaged replica. Every file is read back and checked once, and a
+ * note of that outlasts a restart. The methods that throw block. One runs at a time, but writing may overlap with checking.
  */
 public final class Download {
+    /** Whose checkpoint is being copied, and in which lineage a leader offered it. */
+    public record Source(int node, Lineage lineage, Position checkpoint) {}
+
+    /** @param accepted the staged files that are synced and have passed every check */
+    record Notes(@Nullable Source source, List<StoredFile> accepted) {}
+
+    /** So much of a file has been written and synced. */
+    private record Arriving(StoredFile file, long bytes) {}
+
     private static final Logger LOG = LoggerFactory.getLogger(Download.class);
     private static final String ARRIVING = "arriving";
+    private static final String NOTES = "notes";
     private static final String INTERRUPTED = "copy-";
+    private static final SealedFile NOTES_FILE = new SealedFile(0x504c444e, 1);
+    private static final Codec<Notes> CODEC = Codec.of(Notes.class);
 
     private final Checkpoints checkpoints;
     private final Path leftovers;
     private final Path staged;
     private final Path root;
-    /** The files of the staged copy that are synced and checked, so that a copy that starts again need not read them. */
-    private Set<StoredFile> checked = new HashSet<>();
+    private final Set<StoredFile> accepted = new LinkedHashSet<>();
+    private @Nullable Source source;
+    /** It is not noted on disk, since after a failed fsync the page cache may show what the disk lacks. */
+    private @Nullable Arriving arriving;
 
     /** Prepares to copy into some checkpoints, given a directory of unwanted ones whose files may be reused. */
     public Download(Checkpoints checkpoints, Path leftovers) {
@@ -42,15 +65,29 @@ public final class Download {
         root = staged.resolve(Checkpoints.FILES);
     }
 
-    /** Links the files that are here already, and returns the numbers of the others. */
-    public List<Integer> begin(Manifest manifest, Manifest own, long nonce) throws IOException {
+    /** Where an interrupted copy was coming from. */
+    public Optional<Source> interrupted() throws IOException {
+        return Optional.ofNullable(readNotes().source);
+    }
+
+    /**
+     * Links the files that are here already, and returns the numbers of the others.
+     *
+     * @param from null to have every file checked again
+     */
+    public List<Integer> begin(Manifest manifest, Manifest own, @Nullable Source from, long nonce) throws IOException {
         Disk.createDirectories(checkpoints.directory());
         Path partial = Files.createDirectories(leftovers.resolve(INTERRUPTED + Long.toHexString(nonce)))
                 .resolve("partial");
-        Set<StoredFile> inPartial = Files.exists(staged) ? checked : Set.of();
-        checked = new HashSet<>();
+        Set<StoredFile> acceptedBefore = from == null ? Set.of() : new HashSet<>(readNotes().accepted);
+        source = from;
+        accepted.clear();
         if (Files.exists(staged)) Files.move(staged, partial);
         Files.createDirectories(root);
+        if (arriving != null && manifest.files().contains(arriving.file) && Files.exists(partial.resolve(ARRIVING)))
+            Files.move(partial.resolve(ARRIVING), staged.resolve(ARRIVING));
+        else
+            arriving = null;
         List<Path> nearby = new ArrayList<>(List.of(checkpoints.filesOf(own)));
         for (Path left : Disk.list(leftovers))
             nearby.addAll(new Checkpoints(left).allFiles());
@@ -59,14 +96,18 @@ public final class Download {
             StoredFile file = manifest.files().get(i);
             Path target = root.resolve(file.name());
             Files.createDirectories(Objects.requireNonNull(target.getParent()));
-            Path holder = inPartial.contains(file) ? partial.resolve(Checkpoints.FILES) : find(file, nearby);
+            boolean known = acceptedBefore.contains(file) && file.hasSizeIn(partial.resolve(Checkpoints.FILES));
+            Path holder = known ? partial.resolve(Checkpoints.FILES) : find(file, nearby);
             if (holder == null) {
                 missing.add(i);
             } else {
                 Files.createLink(target, holder.resolve(file.name()));
-                checked.add(file);
+                if (known) accepted.add(file);
             }
         }
+        writeNotes();
+        Disk.sync(checkpoints.directory());
+
         // Interrupted copies would only take up room now. A damaged replica's files stay, since the peers' may turn out
         // to be damaged too.
         for (Path left : Disk.list(leftovers)) {
@@ -75,25 +116,51 @@ public final class Download {
         return missing;
     }
 
+    /** How much of a missing file an earlier attempt has written. */
+    public long bytesOf(StoredFile file) {
+        return arriving != null && arriving.file.equals(file) ? arriving.bytes : 0;
+    }
+
     /** Adds to the file that is arriving. Syncing as it goes keeps it from stalling the logs that share the disk. */
-    public void append(List<byte[]> chunks) throws IOException {
+    public void write(StoredFile file, long offset, List<byte[]> chunks) throws IOException {
+        Invariant.check(offset == 0 || offset == bytesOf(file), "a file arrives in order", offset, bytesOf(file));
+        arriving = null;
+        if (offset == 0) Files.deleteIfExists(staged.resolve(ARRIVING));
+        long at = offset;
         try (FileChannel out = FileChannel.open(staged.resolve(ARRIVING), StandardOpenOption.CREATE,
                 StandardOpenOption.WRITE)) {
-            long at = out.size();
             for (byte[] chunk : chunks) {
                 for (ByteBuffer bytes = ByteBuffer.wrap(chunk); bytes.hasRemaining();)
                     at += out.write(bytes, at);
             }
             out.force(true);
         }
+        arriving = new Arriving(file, at);
     }
 
-    /** Names the file that has arrived, which it never is if an fsync failed, and says whether it is whole. */
-    public boolean finish(StoredFile file) throws IOException {
+    /** Names the file that has arrived, which it never is if an fsync failed. */
+    public void finish(StoredFile file) throws IOException {
+        arriving = null;
         Files.move(staged.resolve(ARRIVING), root.resolve(file.name()));
-        boolean sound = file.isSoundIn(root);
-        if (sound) checked.add(file);
-        return sound;
+    }
+
+    /** Reads back a file that has arrived. */
+    public boolean isWhole(StoredFile file) throws IOException {
+        return file.isSoundIn(root);
+    }
+
+    /** Notes that some files have passed every check. */
+    public void accept(List<StoredFile> files) throws IOException {
+        accepted.addAll(files);
+        writeNotes();
+    }
+
+    public int acceptedFiles() {
+        return accepted.size();
+    }
+
+    public boolean isAccepted(StoredFile file) {
+        return accepted.contains(file);
     }
 
     /** Where the files that have arrived are. */
@@ -101,13 +168,12 @@ public final class Download {
         return root;
     }
 
-    /** Has the next attempt check a file again, since the damage that was found in it may be this disk's. */
-    public void distrust(StoredFile file) {
-        checked.remove(file);
-    }
-
     /** Makes the copy the latest checkpoint. */
     public void commit(Manifest manifest) throws IOException {
+        Invariant.check(accepted.containsAll(manifest.files()), "every copied file has been checked", accepted.size(),
+                manifest.files().size());
+        Files.deleteIfExists(staged.resolve(NOTES));
+        Files.deleteIfExists(staged.resolve(ARRIVING));
         checkpoints.commit(staged, manifest);
     }
 
@@ -115,6 +181,21 @@ public final class Download {
     public void discard() throws IOException {
         Disk.deleteTree(staged);
         Disk.deleteTree(leftovers);
+    }
+
+    /** No other file ever takes a noted file's name beside these notes, since each attempt has a directory of its own. */
+    private void writeNotes() throws IOException {
+        Disk.sync(root);
+        NOTES_FILE.write(staged.resolve(NOTES), CODEC.encode(new Notes(source, List.copyOf(accepted))));
+    }
+
+    private Notes readNotes() throws IOException {
+        try {
+            if (Files.exists(staged.resolve(NOTES))) return CODEC.decode(NOTES_FILE.read(staged.resolve(NOTES)));
+        } catch (DamagedStore | UnknownFormat | UnreadableFile e) {
+            LOG.info("The files of an interrupted copy will be checked again: {}", e.getMessage());
+        }
+        return new Notes(null, List.of());
     }
 
     private static @Nullable Path find(StoredFile file, List<Path> nearby) throws IOException {

@@ -65,10 +65,13 @@ final class Follower implements Role {
         Position checkpoint = offer.checkpoint();
         // An offer names no commit, and the leader may be far beyond the last that it named.
         leaderCommit = -1;
-        if (agrees(checkpoint)) verify(checkpoint.index());
-        else if (checkpoint.index() <= log.commit()) reject(offer.round(), log.commit());
-        else
-            wanted = checkpoint;
+        if (agrees(checkpoint)) {
+            verify(checkpoint.index());
+            return;
+        }
+        if (checkpoint.index() > log.commit()) wanted = checkpoint;
+        // It may have copied another peer's checkpoint since the leader last heard where its log ends.
+        reject(offer.round(), log.commit());
     }
 
     /** It knows of a commit as soon as it has made one, half a round trip before its leader does. */

@@ -8,12 +8,15 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Origin;
 import org.payledger.consensus.StateMachine;
 import org.payledger.consensus.checkpoint.Download;
 import org.payledger.consensus.checkpoint.Manifest;
 import org.payledger.consensus.checkpoint.StoredFile;
 import org.payledger.consensus.core.Diverged;
+import org.payledger.consensus.core.Lineage;
 import org.payledger.consensus.core.Position;
 import org.payledger.consensus.core.Raft;
 import org.payledger.net.CallFailed;
@@ -22,143 +25,163 @@ import org.payledger.storage.DamagedStore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Copies a leader's checkpoint while the protocol wants one, and then has the replica start again from it. */
-final class CheckpointCopy {
+/**
+ * Copies a checkpoint while the protocol wants one, and then has the replica start again from it. Peers share few of their files, so
+ * a copy that has begun goes on from the same peer, whoever leads, for as long as the leader has the log that follows it.
+ */
+final class CheckpointCopy implements Transfer.Owner {
     private static final Logger LOG = LoggerFactory.getLogger(CheckpointCopy.class);
-    private static final int CHUNKS_IN_FLIGHT = 8;
-    /** For each core, up to eight. It leaves the sender most of its processor and disk for payments. */
-    private static final long BYTES_PER_SECOND = 64L << 20;
+    private static final long NOTICE_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final int MOST_FRUITLESS = 3;
 
     private final Site site;
     private final Jobs jobs;
     private final Raft raft;
+    private final Lineage lineage;
     private final Checkpointer checkpointer;
     private final Applier<?> applier;
     private final StateMachine<?> machine;
     private final Download download;
-    private final ArrayDeque<Integer> missing = new ArrayDeque<>();
     private Manifest manifest = Manifest.NONE;
-    private Position target = Position.START;
-    private int source;
+    private Download.Source source;
+    /** The last that proved of no more use. It is tried again only if a leader offers it. */
+    private Download.@Nullable Source abandoned;
+    /** Attempts at the source since one last had a file accepted, and how many were accepted then. */
+    private int fruitless;
+    private int acceptedFiles;
     private int originNode;
+    private boolean copying;
+    private long noticeAt;
     private boolean tidy;
 
-    CheckpointCopy(Site site, Jobs jobs, Raft raft, Checkpointer checkpointer, Applier<?> applier,
+    CheckpointCopy(Site site, Jobs jobs, Raft raft, Lineage lineage, Checkpointer checkpointer, Applier<?> applier,
             StateMachine<?> machine) {
         this.applier = applier;
         this.machine = machine;
         this.site = site;
         this.jobs = jobs;
         this.raft = raft;
+        this.lineage = lineage;
         this.checkpointer = checkpointer;
+        source = new Download.Source(Raft.NOBODY, lineage, Position.START);
         download = new Download(site.directory().checkpoints(), site.directory().leftovers());
     }
 
     /** Starts a copy if one is wanted. Once the replica has caught up, deletes what was kept for one. */
     void tend(boolean caughtUp) {
-        Position wanted = raft.wantedCheckpoint();
-        if (wanted != null && checkpointer.acquire()) {
-            begin(wanted);
+        if (raft.wantedCheckpoint() != null && checkpointer.acquire()) {
+            tidy = false;
+            jobs.offload(Loop.Workers.BACKGROUND, download::interrupted, this::begin);
         } else if (caughtUp && !tidy && checkpointer.acquire()) {
             tidy = true;
             jobs.perform(Loop.Workers.BACKGROUND, download::discard, checkpointer::release);
+        } else if (copying && site.loop().nanoTime() - noticeAt >= 0) {
+            tellMembers();
         }
     }
 
-    private void begin(Position wanted) {
-        target = wanted;
-        source = raft.leader();
-        tidy = false;
-        when(site.ask(source, new Request.Whence()).thenApply(answer -> OriginFile.CODEC.decode(answer).node())
+    /** A checkpoint replaces the whole log, so that must not hold the checkpoint's last entry, or any commit beyond it. */
+    @Override
+    public boolean isWanted() {
+        Position target = source.checkpoint();
+        return raft.wantedCheckpoint() != null && target.index() > raft.log().commit() && !raft.log().holds(target)
+                && (isOffered() || (hasNotices() && source.lineage().equals(lineage) && !source.equals(abandoned)));
+    }
+
+    @Override
+    public void succeeded() {
+        compare();
+    }
+
+    @Override
+    public void failed(String why) {
+        LOG.info("Group {} did not finish copying checkpoint {}: {}", site.group(), source.checkpoint().index(), why);
+        if (download.acceptedFiles() != acceptedFiles) fruitless = 0;
+        else if (!why.equals(UNWANTED) && ++fruitless >= MOST_FRUITLESS) abandoned = source;
+        acceptedFiles = download.acceptedFiles();
+        copying = false;
+        site.loop().schedule(site.timing().timeout(), checkpointer::release);
+    }
+
+    private boolean isOffered() {
+        return source.node() == raft.leader() && source.checkpoint().equals(raft.wantedCheckpoint());
+    }
+
+    private boolean hasNotices() {
+        return site.roster().clusterVersion() >= Request.Copying.VERSION;
+    }
+
+    private void begin(Optional<Download.Source> interrupted) {
+        Position offered = raft.wantedCheckpoint();
+        if (offered == null) {
+            checkpointer.release();
+            return;
+        }
+        Download.Source before = source;
+        if (!isWanted()) interrupted.ifPresent(earlier -> source = earlier);
+        if (!isWanted()) source = new Download.Source(raft.leader(), lineage, offered);
+        if (!source.equals(before)) fruitless = 0;
+        int node = source.node();
+        when(site.ask(node, new Request.Whence()).thenApply(answer -> OriginFile.CODEC.decode(answer).node())
                 .exceptionallyCompose(failure -> CallFailed.is(failure, CallFailed.Reason.REFUSED)
-                        ? CompletableFuture.completedFuture(source)
+                        ? CompletableFuture.completedFuture(node)
                         : CompletableFuture.failedFuture(failure)),
-                node -> {
-                    originNode = node;
+                origin -> {
+                    originNode = origin;
                     readManifest();
                 });
     }
 
     private void readManifest() {
-        when(ask(Request.Part.MANIFEST, 0, 0, 0), bytes -> {
+        Download.Source from = source;
+        long index = from.checkpoint().index();
+        when(site.ask(from.node(), new Request.OfCheckpoint(index, Request.Part.MANIFEST, 0, 0, 0)), bytes -> {
             Manifest offered = Manifest.decode(bytes);
-            if (!offered.last().equals(target)) {
-                giveUp("the peer has another history");
+            if (!offered.last().equals(from.checkpoint())) {
+                failed("the peer has another history");
                 return;
             }
             if (offered.contradicts(raft.log())) throw diverged();
-            LOG.info("Group {} is copying checkpoint {} from node {}", site.group(), target.index(), source);
+            if (!isWanted()) {
+                failed(UNWANTED);
+                return;
+            }
             manifest = offered;
+            copying = true;
+            tellMembers();
+
             Manifest own = checkpointer.latest();
             long nonce = site.loop().random().nextLong();
-            jobs.offload(Loop.Workers.BACKGROUND, () -> download.begin(offered, own, nonce), numbers -> {
-                missing.clear();
-                missing.addAll(numbers);
-                copyFrom(0);
+            jobs.offload(Loop.Workers.BACKGROUND, () -> download.begin(offered, own, from, nonce), numbers -> {
+                LOG.info("Group {} is copying checkpoint {} from node {}, and lacks {} of its {} MB", site.group(),
+                        index,
+                        from.node(), megabytes(numbers.stream().map(offered.files()::get)),
+                        megabytes(offered.files().stream()));
+                new Transfer(site, jobs, machine, download, from.node(), offered, this).start(numbers);
             });
         });
     }
 
-    /** Goes on with the first missing file. */
-    private void copyFrom(long offset) {
-        if (!target.equals(raft.wantedCheckpoint())) {
-            giveUp("it is no longer wanted");
-            return;
-        }
-        if (missing.isEmpty()) {
-            inspect(0);
-            return;
-        }
-        StoredFile file = manifest.files().get(missing.getFirst());
-        long end = Math.min(file.bytes(), offset + (long) CHUNKS_IN_FLIGHT * Checkpointer.CHUNK_BYTES);
-        long nextAt = site.loop().nanoTime()
-                + TimeUnit.SECONDS.toNanos(end - offset) / (BYTES_PER_SECOND * Math.min(8, site.cores()));
-        List<CompletableFuture<byte[]>> chunks = new ArrayList<>();
-        for (long at = offset; at < end; at += Checkpointer.CHUNK_BYTES) {
-            int length = (int) Math.min(Checkpointer.CHUNK_BYTES, end - at);
-            chunks.add(ask(Request.Part.RANGE, missing.getFirst(), at, length));
-        }
-        var all = CompletableFuture.allOf(chunks.toArray(CompletableFuture<?>[]::new))
-                .thenApply(_ -> chunks.stream().map(CompletableFuture::resultNow).toList());
-        when(all, arrived -> jobs.offload(Loop.Workers.BACKGROUND, () -> {
-            download.append(arrived);
-            return end < file.bytes() || download.finish(file);
-        }, sound -> {
-            if (!sound) {
-                when(ask(Request.Part.SUSPECT, missing.getFirst(), 0, 0),
-                        _ -> giveUp(file.name() + " arrived with the wrong checksum"));
-                return;
-            }
-            if (end == file.bytes()) missing.removeFirst();
-            site.loop().schedule(Math.max(0, nextAt - site.loop().nanoTime()),
-                    () -> jobs.guard(() -> copyFrom(end == file.bytes() ? 0 : end)));
-        }));
+    private static long megabytes(Stream<StoredFile> files) {
+        return Math.ceilDiv(files.mapToLong(StoredFile::bytes).sum(), 1_000_000);
     }
 
-    /** Rot that the sender has not noticed must not take the place of this replica's own files. */
-    private void inspect(int number) {
-        if (!target.equals(raft.wantedCheckpoint())) {
-            giveUp("it is no longer wanted");
-        } else if (number == manifest.files().size()) {
-            compare();
-        } else {
-            StoredFile file = manifest.files().get(number);
-            jobs.offload(Loop.Workers.BACKGROUND, () -> {
-                boolean accepted = checkpointer.machineAccepts(download.files(), file);
-                if (!accepted) download.distrust(file);
-                return accepted;
-            }, sound -> {
-                if (sound) inspect(number + 1);
-                else
-                    when(ask(Request.Part.SUSPECT, number, 0, 0), _ -> giveUp(file.name() + " is damaged"));
+    /** Any of them may lead by the time that the copy ends. */
+    private void tellMembers() {
+        noticeAt = site.loop().nanoTime() + NOTICE_NANOS;
+        if (!hasNotices()) return;
+        Download.Source told = source;
+        for (int node : site.peersWith(manifest.members().all())) {
+            site.askFor(node, new Request.Copying(told.checkpoint().index())).thenAccept(answer -> {
+                if (answer != Request.Answer.AGREED && node == raft.leader()) abandoned = told;
             });
         }
     }
 
     /** Where no hash in the manifest settles it, only the states can show that two histories parted within one term. */
     private void compare() {
-        if (!target.equals(raft.wantedCheckpoint())) {
-            giveUp("it is no longer wanted");
+        if (!isWanted()) {
+            failed(UNWANTED);
         } else if (manifest.continues(raft.log())) {
             install(false);
         } else if (applier.applied() < raft.log().commit() && !applier.isStalled()) {
@@ -180,14 +203,14 @@ final class CheckpointCopy {
             }
         }), continued -> {
             if (!continued.orElse(true)) throw diverged;
-            if (target.equals(raft.wantedCheckpoint())) install(continued.isEmpty() || applier.isStalled());
+            if (isWanted()) install(continued.isEmpty() || applier.isStalled());
             else
-                giveUp("it is no longer wanted");
+                failed(UNWANTED);
         });
     }
 
     private Diverged diverged() {
-        return new Diverged(source, raft.log().at(raft.log().commit()));
+        return new Diverged(source.node(), raft.log().at(raft.log().commit()));
     }
 
     private static <T> T ofStateMachine(Callable<T> call) {
@@ -207,6 +230,7 @@ final class CheckpointCopy {
     private void install(boolean unchecked) {
         Manifest own = checkpointer.latest();
         Manifest copied = manifest;
+        LOG.info("Group {} has copied checkpoint {}", site.group(), copied.index());
         Origin origin = new Origin(originNode, site.loop().random().nextLong() | 1);
         jobs.perform(Loop.Workers.URGENT, () -> {
             if (unchecked) site.directory().keepUnchecked(own, copied.index());
@@ -216,20 +240,11 @@ final class CheckpointCopy {
         jobs.halt(new Halt(Halt.Remedy.RESTART, "it is loading a checkpoint"));
     }
 
-    private CompletableFuture<byte[]> ask(Request.Part part, int file, long offset, int length) {
-        return site.ask(source, new Request.OfCheckpoint(target.index(), part, file, offset, length));
-    }
-
     private <T> void when(CompletableFuture<T> answer, Consumer<T> then) {
         answer.whenComplete((result, failure) -> jobs.guard(() -> {
             if (failure == null) then.accept(result);
             else
-                giveUp(String.valueOf(failure.getMessage()));
+                failed(String.valueOf(failure.getMessage()));
         }));
-    }
-
-    private void giveUp(String why) {
-        LOG.info("Group {} did not finish copying checkpoint {}: {}", site.group(), target.index(), why);
-        site.loop().schedule(site.timing().timeout(), checkpointer::release);
     }
 }

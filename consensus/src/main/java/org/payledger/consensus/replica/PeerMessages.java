@@ -70,6 +70,11 @@ final class PeerMessages {
                 yield answer(Request.Answer.AGREED);
             }
             case Request.Whence _ -> CompletableFuture.completedFuture(OriginFile.CODEC.encode(replica.origin()));
+            case Request.Copying(long index) -> run == null
+                    ? Jobs.refusal(LocalReplica.NOT_RUNNING)
+                    : answer(run.checkpointer.copiers.hear(from, index, site.loop().nanoTime())
+                            ? Request.Answer.AGREED
+                            : Request.Answer.HAS_MORE);
             case Request.OfCheckpoint part ->
                 run == null ? Jobs.refusal(LocalReplica.NOT_RUNNING) : run.checkpointer.serve(part);
         };

@@ -82,6 +82,16 @@ sealed interface Request {
     @Tag(10)
     record Release() implements Request {}
 
+    /**
+     * Says that the sender is copying the checkpoint at an index. The peer {@linkplain Answer#AGREED agrees} if it has the log that
+     * follows.
+     */
+    @Tag(11)
+    @Since(Copying.VERSION)
+    record Copying(long index) implements Request {
+        static final int VERSION = 8;
+    }
+
     /** What is asked about a checkpoint. */
     enum Part {
         MANIFEST,

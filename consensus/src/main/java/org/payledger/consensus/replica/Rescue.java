@@ -74,7 +74,7 @@ final class Rescue {
     }
 
     /** Its files are among the leftovers, where a later copy finds them, and which go once the replica has caught up. */
-    private final class Attempt {
+    private final class Attempt implements Transfer.Owner {
         private final int source;
         private final Lineage lineage;
         private final Jobs jobs = new Jobs(site.loop(), this::ended);
@@ -97,49 +97,19 @@ final class Rescue {
                 originNode = OriginFile.CODEC.decode(origin).node();
                 when(site.ask(source, new OfCheckpoint(OfCheckpoint.FRESH, Part.MANIFEST, 0, 0, 0)), bytes -> {
                     manifest = Manifest.decode(bytes);
-                    jobs.offload(Loop.Workers.BACKGROUND, () -> download.begin(manifest, Manifest.NONE, nonce),
-                            missing -> copy(missing, 0));
+                    jobs.offload(Loop.Workers.BACKGROUND, () -> download.begin(manifest, Manifest.NONE, null, nonce),
+                            new Transfer(site, jobs, machine, download, source, manifest, this)::start);
                 });
             });
         }
 
-        private void copy(List<Integer> missing, long offset) {
-            if (missing.isEmpty()) {
-                jobs.offload(Loop.Workers.BACKGROUND, this::firstDamaged,
-                        found -> found.ifPresentOrElse(this::reject, this::install));
-                return;
-            }
-            int number = missing.getFirst();
-            StoredFile file = manifest.files().get(number);
-            int length = (int) Math.min(Checkpointer.CHUNK_BYTES, file.bytes() - offset);
-            boolean last = offset + length == file.bytes();
-            when(ask(Part.RANGE, number, offset, length), chunk -> jobs.offload(Loop.Workers.BACKGROUND, () -> {
-                download.append(List.of(chunk));
-                return !last || download.finish(file);
-            }, sound -> {
-                if (!sound) reject(number);
-                else if (last) copy(missing.subList(1, missing.size()), 0);
-                else
-                    copy(missing, offset + length);
-            }));
+        @Override
+        public void failed(String why) {
+            end(why);
         }
 
-        private OptionalInt firstDamaged() throws IOException {
-            for (int number = 0; number < manifest.files().size(); number++) {
-                try {
-                    machine.verify(download.files(), manifest.files().get(number).name());
-                } catch (DamagedStore _) {
-                    return OptionalInt.of(number);
-                }
-            }
-            return OptionalInt.empty();
-        }
-
-        private void reject(int number) {
-            when(ask(Part.SUSPECT, number, 0, 0), _ -> end(manifest.files().get(number).name() + " is damaged"));
-        }
-
-        private void install() {
+        @Override
+        public void succeeded() {
             var plan = new Plan.Mend(LogReader.markOf(lineage, manifest.last(), manifest.members()), download.files(),
                     OptionalInt.of(originNode));
             if (!isWanted()) return;
@@ -151,10 +121,6 @@ final class Rescue {
             });
         }
 
-        private CompletableFuture<byte[]> ask(Part part, int file, long offset, int length) {
-            return site.ask(source, new OfCheckpoint(manifest.index(), part, file, offset, length));
-        }
-
         private <T> void when(CompletableFuture<T> answer, Consumer<T> then) {
             answer.whenComplete((result, failure) -> {
                 if (failure != null) jobs.halt(Halt.of(failure));
@@ -162,8 +128,9 @@ final class Rescue {
             });
         }
 
-        private boolean isWanted() {
-            if (!repair.awaitsRebuild()) end("it is no longer wanted");
+        @Override
+        public boolean isWanted() {
+            if (!repair.awaitsRebuild()) end(UNWANTED);
             return !jobs.hasEnded();
         }
 

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.consensus.core.Lineage;
 import org.payledger.consensus.core.Membership;
 import org.payledger.consensus.core.Position;
 import org.payledger.consensus.log.Damaged;
@@ -20,6 +21,8 @@ import org.payledger.simulator.disk.SimulatedDisk;
 import org.payledger.storage.files.Disk;
 
 class DownloadTest {
+    private static final Download.Source SOURCE = new Download.Source(1, Lineage.FIRST, new Position(1, 9, 1));
+
     private final SimulatedDisk disk = new SimulatedDisk(new SplittableRandom(1), () -> false);
     private final Checkpoints theirs = new Checkpoints(disk.root().resolve("theirs"));
     private final Checkpoints ours = new Checkpoints(disk.root().resolve("ours"));
@@ -30,11 +33,13 @@ class DownloadTest {
     void anInterruptedCopyGoesOnWhereItStopped(boolean afterRestart) throws IOException {
         Manifest manifest = save(theirs, 9, "one", "two", "three");
         Download download = new Download(ours, leftovers);
-        assertThat(download.begin(manifest, Manifest.NONE, 1)).containsExactly(0, 1, 2);
+        assertThat(download.begin(manifest, Manifest.NONE, SOURCE, 1)).containsExactly(0, 1, 2);
         assertThat(copy(download, manifest, 0)).isTrue();
-        download.append(List.of(new byte[]{'t'}));
+        download.write(manifest.files().get(1), 0, List.of(new byte[]{'t'}));
         if (afterRestart) download = new Download(ours, leftovers);
-        assertThat(download.begin(manifest, Manifest.NONE, 2)).containsExactly(1, 2);
+        assertThat(download.begin(manifest, Manifest.NONE, SOURCE, 2)).containsExactly(1, 2);
+        assertThat(download.isAccepted(manifest.files().getFirst())).isTrue();
+        assertThat(download.bytesOf(manifest.files().get(1))).isEqualTo(afterRestart ? 0 : 1);
         assertThat(copy(download, manifest, 1) && copy(download, manifest, 2)).isTrue();
         download.commit(manifest);
         disk.losePower();
@@ -45,17 +50,19 @@ class DownloadTest {
     @Test
     void aLocalFileIsReusedOnlyIfItsContentsAreRight() throws IOException {
         Manifest own = save(ours, 4, "one", "owt");
-        assertThat(new Download(ours, leftovers).begin(save(theirs, 9, "one", "two"), own, 1)).containsExactly(1);
+        assertThat(new Download(ours, leftovers).begin(save(theirs, 9, "one", "two"), own, SOURCE, 1))
+                .containsExactly(1);
     }
 
     @Test
     void aFileThatArrivesWrongIsNotKept() throws IOException {
         Manifest manifest = save(theirs, 9, "one");
         Download download = new Download(ours, leftovers);
-        download.begin(manifest, Manifest.NONE, 1);
-        download.append(List.of(new byte[3]));
-        assertThat(download.finish(manifest.files().getFirst())).isFalse();
-        assertThat(download.begin(manifest, Manifest.NONE, 2)).containsExactly(0);
+        download.begin(manifest, Manifest.NONE, SOURCE, 1);
+        download.write(manifest.files().getFirst(), 0, List.of(new byte[3]));
+        download.finish(manifest.files().getFirst());
+        assertThat(download.isWhole(manifest.files().getFirst())).isFalse();
+        assertThat(download.begin(manifest, Manifest.NONE, SOURCE, 2)).containsExactly(0);
     }
 
     @Test
@@ -90,8 +97,12 @@ class DownloadTest {
 
     private boolean copy(Download download, Manifest manifest, int number) throws IOException {
         StoredFile file = manifest.files().get(number);
-        download.append(List.of(theirs.read(manifest, file, 0, (int) file.bytes())));
-        return download.finish(file);
+        long from = download.bytesOf(file);
+        download.write(file, from, List.of(theirs.read(manifest, file, from, (int) (file.bytes() - from))));
+        download.finish(file);
+        boolean whole = download.isWhole(file);
+        if (whole) download.accept(List.of(file));
+        return whole;
     }
 
     private static Manifest save(Checkpoints checkpoints, long index, String... contents) throws IOException {

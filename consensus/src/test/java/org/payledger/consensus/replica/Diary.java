@@ -49,6 +49,7 @@ final class Diary implements StateMachine<Diary.Receipt> {
     Supplier<CompletableFuture<?>> afterWriting = () -> CompletableFuture.completedFuture(null);
     Runnable wake = () -> {};
     int restores;
+    final List<String> verified = new ArrayList<>();
     long readingNanos;
     /** The indexes of the entries that it has been told to expect. */
     final List<Long> expected = new ArrayList<>();
@@ -101,6 +102,7 @@ final class Diary implements StateMachine<Diary.Receipt> {
 
     @Override
     public void verify(Path checkpoint, String file) throws IOException {
+        verified.add(file);
         read(checkpoint.resolve(file));
     }
 

@@ -59,6 +59,7 @@ final class Storm {
 
     /** Lets the nodes keep old log for each other, from a few stretches to more than a storm writes. */
     Storm withLogRoom() {
+        group.version = Request.Copying.VERSION;
         group.checkpointLogBytes = 32 << 10;
         group.logRoomBytes = group.checkpointLogBytes << random.nextInt(2, 12);
         return this;

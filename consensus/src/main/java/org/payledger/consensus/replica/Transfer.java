@@ -1,0 +1,218 @@
+package org.payledger.consensus.replica;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.payledger.consensus.StateMachine;
+import org.payledger.consensus.checkpoint.Download;
+import org.payledger.consensus.checkpoint.Manifest;
+import org.payledger.consensus.checkpoint.StoredFile;
+import org.payledger.runtime.Loop;
+import org.payledger.storage.files.Disk;
+
+/**
+ * One attempt to fill a {@link Download} from a peer. Fetching, writing and checking overlap. Each file is checked once, against the
+ * manifest and by the state machine, since rot that the sender has not noticed must not take the place of this replica's own files.
+ */
+final class Transfer {
+    /** One of the last two methods is called once, when no worker is busy for the transfer. */
+    interface Owner {
+        String UNWANTED = "it is no longer wanted";
+
+        boolean isWanted();
+
+        void succeeded();
+
+        void failed(String why);
+    }
+
+    private record Chunk(int file, long offset, int length, CompletableFuture<byte[]> bytes) {}
+
+    /** @param fetched false if it was here already, with the right checksum */
+    private record Unchecked(int file, boolean fetched) {}
+
+    /** Small files are checked and noted together, up to this size. */
+    private static final long CHECK_BYTES = 64 << 20;
+    private static final int MOST_CHUNKS = 128;
+
+    private final Site site;
+    private final Jobs jobs;
+    private final StateMachine<?> machine;
+    private final Download download;
+    private final int source;
+    private final Manifest manifest;
+    private final Owner owner;
+    private final TransferWindow window;
+    private final ArrayDeque<Integer> missing = new ArrayDeque<>();
+    private final ArrayDeque<Chunk> asked = new ArrayDeque<>();
+    private final ArrayDeque<Unchecked> unchecked = new ArrayDeque<>();
+    /** Where the next chunk of the first missing file begins. */
+    private long offset;
+    private int missingIndexes;
+    private boolean paused;
+    private boolean writing;
+    private boolean checking;
+    private @Nullable String failure;
+    private boolean ended;
+
+    Transfer(Site site, Jobs jobs, StateMachine<?> machine, Download download, int source, Manifest manifest,
+            Owner owner) {
+        this.site = site;
+        this.jobs = jobs;
+        this.machine = machine;
+        this.download = download;
+        this.source = source;
+        this.manifest = manifest;
+        this.owner = owner;
+        window = new TransferWindow(site.cores(), site.loop().nanoTime());
+    }
+
+    /** @param numbers what {@link Download#begin} has returned */
+    void start(List<Integer> numbers) {
+        Set<Integer> toFetch = new HashSet<>(numbers);
+        IntStream.range(0, manifest.files().size()).boxed()
+                .sorted(Comparator.comparing((Integer number) -> !isIndex(number))
+                        .thenComparing(number -> download.bytesOf(file(number)) == 0))
+                .forEach(number -> {
+                    if (toFetch.contains(number)) missing.add(number);
+                    else if (!download.isAccepted(file(number))) unchecked.add(new Unchecked(number, false));
+                });
+        missingIndexes = (int) missing.stream().filter(this::isIndex).count();
+        // Only the first file can go on where it stopped, since all arrive under one name.
+        if (!missing.isEmpty()) offset = download.bytesOf(file(missing.getFirst()));
+        advance();
+    }
+
+    private void advance() {
+        if (ended) return;
+        if (failure == null && !owner.isWanted()) failure = Owner.UNWANTED;
+        if (failure == null) {
+            askMore();
+            write();
+            check();
+        }
+        if (writing || checking || (failure == null && !(missing.isEmpty() && asked.isEmpty()))) return;
+        ended = true;
+        if (failure == null) owner.succeeded();
+        else
+            owner.failed(failure);
+    }
+
+    private void askMore() {
+        while (!missing.isEmpty() && !paused && asked.size() < MOST_CHUNKS && window.hasRoom()) {
+            long askedAt = site.loop().nanoTime();
+            long waitNanos = window.waitNanos(askedAt);
+            if (waitNanos > 0) {
+                paused = true;
+                site.loop().schedule(waitNanos, () -> jobs.guard(() -> {
+                    paused = false;
+                    advance();
+                }));
+                return;
+            }
+            int number = missing.getFirst();
+            int length = (int) Math.min(Checkpointer.CHUNK_BYTES, file(number).bytes() - offset);
+            Chunk chunk = new Chunk(number, offset, length, ask(Request.Part.RANGE, number, offset, length));
+            asked.add(chunk);
+            window.asked(length, askedAt);
+            offset += length;
+            if (isLast(chunk)) {
+                missing.removeFirst();
+                offset = 0;
+            }
+            chunk.bytes.whenComplete((_, problem) -> jobs.guard(() -> {
+                if (problem == null) window.answered(site.loop().nanoTime() - askedAt);
+                else if (failure == null) failure = String.valueOf(problem.getMessage());
+                advance();
+            }));
+        }
+    }
+
+    private void write() {
+        if (writing) return;
+        List<Chunk> chunks = new ArrayList<>();
+        while (!asked.isEmpty() && asked.getFirst().bytes.state() == CompletableFuture.State.SUCCESS
+                && chunks.size() < Disk.SYNC_BYTES / Checkpointer.CHUNK_BYTES
+                && (chunks.isEmpty() || !isLast(chunks.getLast()))) {
+            chunks.add(asked.removeFirst());
+        }
+        if (chunks.isEmpty()) return;
+
+        int number = chunks.getFirst().file;
+        boolean completes = isLast(chunks.getLast());
+        writing = true;
+        jobs.perform(Loop.Workers.BACKGROUND, () -> {
+            download.write(file(number), chunks.getFirst().offset,
+                    chunks.stream().map(chunk -> chunk.bytes.resultNow()).toList());
+            if (completes) download.finish(file(number));
+        }, () -> {
+            writing = false;
+            window.written(chunks.stream().mapToLong(Chunk::length).sum(), site.loop().nanoTime());
+            if (completes && isIndex(number)) {
+                missingIndexes--;
+                unchecked.addFirst(new Unchecked(number, true));
+            } else if (completes) {
+                unchecked.add(new Unchecked(number, true));
+            }
+            advance();
+        });
+    }
+
+    private void check() {
+        if (checking || unchecked.isEmpty() || missingIndexes > 0) return;
+        List<Unchecked> files = new ArrayList<>();
+        for (long bytes = 0; !unchecked.isEmpty() && bytes < CHECK_BYTES; bytes += file(files.getLast().file).bytes())
+            files.add(unchecked.removeFirst());
+
+        checking = true;
+        jobs.offload(Loop.Workers.BACKGROUND, () -> firstBad(files), bad -> {
+            if (bad.isEmpty()) {
+                checking = false;
+                advance();
+                return;
+            }
+            failure = file(bad.getAsInt()).name() + " is damaged, or arrived with the wrong checksum";
+            ask(Request.Part.SUSPECT, bad.getAsInt(), 0, 0).whenComplete((_, _) -> jobs.guard(() -> {
+                checking = false;
+                advance();
+            }));
+        });
+    }
+
+    /** It blocks. */
+    private OptionalInt firstBad(List<Unchecked> files) throws IOException {
+        for (Unchecked each : files) {
+            StoredFile file = file(each.file);
+            if ((each.fetched && !download.isWhole(file))
+                    || !Checkpointer.isAcceptedBy(machine, download.files(), file)) {
+                return OptionalInt.of(each.file);
+            }
+        }
+        download.accept(files.stream().map(each -> file(each.file)).toList());
+        return OptionalInt.empty();
+    }
+
+    private StoredFile file(int number) {
+        return manifest.files().get(number);
+    }
+
+    private boolean isIndex(int number) {
+        return machine.isIndex(file(number).name());
+    }
+
+    private boolean isLast(Chunk chunk) {
+        return chunk.offset + chunk.length == file(chunk.file).bytes();
+    }
+
+    private CompletableFuture<byte[]> ask(Request.Part part, int file, long from, int length) {
+        return site.ask(source, new Request.OfCheckpoint(manifest.index(), part, file, from, length));
+    }
+}
