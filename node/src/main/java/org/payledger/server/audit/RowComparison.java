@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
@@ -79,6 +80,7 @@ final class RowComparison {
     /**
      * Call it before the first step, on a copy. A match with one replica of another origin shows that the copy has none of its source's
      * faults, so it leaves out the rest if it finds one. The source is usually the leader, which has the least time for this.
+     * It then goes on from where an earlier such comparison of that copy stopped.
      */
     void preferStranger() {
         seeksStranger = true;
@@ -127,6 +129,7 @@ final class RowComparison {
         } catch (CompletionException _) {
             failed.add(peers.self());
         }
+        saveCursor();
         long now = System.nanoTime();
         failingSinceNanos.keySet().retainAll(failed);
         for (int node : failed) {
@@ -134,6 +137,24 @@ final class RowComparison {
         }
         if (!failed.isEmpty()) LockSupport.parkNanos(RETRY_PAUSE.toNanos());
         return tables.isEmpty() || differsFromStranger;
+    }
+
+    /** This replica's origin, while every range so far has been matched with a replica of another. */
+    private Optional<Origin> copyBesideStranger() {
+        return Optional.ofNullable(origins.steadyCopies().get(peers.self())).filter(_ -> !isOfAll());
+    }
+
+    private void recallCursor() {
+        copyBesideStranger().flatMap(ComparisonCursor.of(site, shard)::read).ifPresent(place -> {
+            tables.removeIf(table -> table.compareTo(place.table()) < 0);
+            cursor = place.key();
+        });
+    }
+
+    private void saveCursor() {
+        if (tables.isEmpty()) return;
+        copyBesideStranger().ifPresent(copy -> ComparisonCursor.of(site, shard)
+                .write(new ComparisonCursor.Place(copy, tables.element(), cursor)));
     }
 
     private boolean isWanted(int node) {
@@ -152,8 +173,10 @@ final class RowComparison {
                 failed.add(node);
                 if (lead.compareTo(LONGEST_LEAD) < 0) lead = lead.multipliedBy(2);
             });
-            if (seeksStranger && stranger == null)
+            if (seeksStranger && stranger == null) {
                 stranger = origins.strangerTo(peers.self(), holding.keySet()).orElse(null);
+                recallCursor();
+            }
             failed.removeIf(node -> !isWanted(node));
             List<Integer> others = holders.stream().filter(node -> node != peers.self() && isWanted(node)).toList();
             // The first range also waits for the time to come, which costs nothing.

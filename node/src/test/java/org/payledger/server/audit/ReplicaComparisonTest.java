@@ -107,6 +107,49 @@ class ReplicaComparisonTest extends DamageScript {
     }
 
     @Test
+    void aCopysComparisonGoesOnAfterARestartButThatOfALaterCopyDoesNot() {
+        Rig.Node node = rig.nodes.get(1);
+        node.copies.put(0, new Origin(0, 7));
+        int allSteps = stepsOfANewComparison(node, Integer.MAX_VALUE);
+        assertThat(allSteps).isGreaterThan(5);
+
+        node.copies.put(0, new Origin(0, 9));
+        stepsOfANewComparison(node, 4);
+        assertThat(stepsOfANewComparison(node, Integer.MAX_VALUE)).isEqualTo(allSteps - 4);
+
+        node.copies.put(0, new Origin(0, 11));
+        assertThat(stepsOfANewComparison(node, Integer.MAX_VALUE)).isEqualTo(allSteps);
+    }
+
+    @Test
+    void whatACopyHasMatchedOnlyWithItsOwnOriginIsComparedAgain() {
+        Rig.Node node = rig.nodes.get(1);
+        node.copies.put(0, new Origin(0, 7));
+        int allSteps = stepsOfANewComparison(node, Integer.MAX_VALUE);
+
+        node.copies.put(0, new Origin(0, 9));
+        RowComparison comparison = new RowComparison(node, node.peers, node.findings(0), List.of());
+        comparison.preferStranger();
+        comparison.advance(Duration.ZERO);
+        rig.nodes.get(2).copies.put(0, new Origin(0, 13));
+        for (int step = 0; step < 3; step++)
+            comparison.advance(Duration.ZERO);
+        rig.nodes.get(2).copies.clear();
+
+        assertThat(stepsOfANewComparison(node, Integer.MAX_VALUE)).isEqualTo(allSteps - 1);
+    }
+
+    /** Each step compares one range. */
+    private static int stepsOfANewComparison(Rig.Node node, int mostSteps) {
+        RowComparison comparison = new RowComparison(node, node.peers, node.findings(0), List.of());
+        comparison.preferStranger();
+        int steps = 1;
+        while (!comparison.advance(Duration.ZERO) && steps < mostSteps)
+            steps++;
+        return steps;
+    }
+
+    @Test
     void aComparisonFromBeforeACopyDoesNotHoldUpThatOfTheCopy() {
         Rig.Node node = rig.nodes.get(2);
         PeerWatch watch = new PeerWatch(node, node.findings(0));
