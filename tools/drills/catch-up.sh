@@ -76,10 +76,11 @@ scenario() {
   if (($(logged 'is copying') > 0)); then
     await 'has been compared'
     echo "$1: compared after $(since "$began")"
-    tail -n +"$first_line" "$work/node-$follower.log" | grep -E 'copying|has copied' | cut -c1-220
+    tail -n +"$first_line" "$work/node-$follower.log" | grep -E 'copying|has copied' |
+      jq -r --argjson began "$began" '"  \(.timestamp / 1000 - $began | round) s: \(.formattedMessage)"'
   fi
   wait $load || { cat "$work/bench.log" && exit 1; }
-  grep 'offered for' "$work/bench.log"
+  grep -m 1 'offered for' "$work/bench.log"
 }
 
 "$payledger" init --dir "$work/cluster" --shards 1 --replicas 3 127.0.0.1:{$port,$((port + 2)),$((port + 4))} >/dev/null
@@ -97,5 +98,6 @@ for node in 0 1 2; do
   start $node
 done
 leader >/dev/null
-(bench --payments-alone --batch 1000 --minimal --flat-out --customers 100000 --warm-up 0 --seconds "$1") | grep -v ' payments/s ' | head -3
+(bench --payments-alone --batch 1000 --minimal --flat-out --customers 100000 --warm-up 0 --seconds "$1") >"$work/fill.log" 2>&1
+grep '^flat out' "$work/fill.log" | head -1
 for name in "${@:2}"; do scenario "$name"; done

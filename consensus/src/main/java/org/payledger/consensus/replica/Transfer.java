@@ -17,6 +17,7 @@ import org.payledger.consensus.checkpoint.Manifest;
 import org.payledger.consensus.checkpoint.StoredFile;
 import org.payledger.runtime.Loop;
 import org.payledger.storage.files.Disk;
+import org.payledger.storage.lsm.CheckpointFiles;
 
 /**
  * One attempt to fill a {@link Download} from a peer. Fetching, writing and checking overlap. Each file is checked once, against the
@@ -204,8 +205,9 @@ final class Transfer {
         return manifest.files().get(number);
     }
 
+    /** The store checks its other files by this one, so it comes first. */
     private boolean isIndex(int number) {
-        return machine.isIndex(file(number).name());
+        return CheckpointFiles.isManifest(file(number).name());
     }
 
     private boolean isLast(Chunk chunk) {
