@@ -137,7 +137,7 @@ class Dispatcher:
         if self._leaders or self._to_gateways:
             target = call.target()
             gateway = self._to_gateways.get(self._gateways.by_target.get(target, ""))
-            if gateway and not gateway.is_far and _is_fit(gateway, call):
+            if gateway and not gateway.distance and _is_fit(gateway, call):
                 return gateway
             for slots, shard, leader in self._leaders:
                 if (target in slots or target == shard) and _is_fit(leader, call):
@@ -146,9 +146,10 @@ class Dispatcher:
             return self._rest_of_run.pop()
         fit = [link for link in self._in_use if _is_fit(link, call)]
         if not fit:
+            # If none is well, the leading region has probably been lost, and the next is being elected.
             return min(self._links.current, key=lambda link: (
                 link.url in call.rejected_by, link.rest_until > monotonic(), not link.is_well,
-                link.is_well and link.is_far, link is call.failed_on, self._random.random()))
+                link.distance if link.is_well else link.distance or 3, link is call.failed_on, self._random.random()))
         idlest = min(fit, key=lambda link: link.load)
         self._rest_of_run = [idlest] * min(_CALLS_IN_RUN, 1 + idlest.load // 4)
         return self._rest_of_run.pop()
@@ -156,7 +157,8 @@ class Dispatcher:
     def _review(self) -> None:
         self._rest_of_run = []
         well = [link for link in self._links.current if link.is_well]
-        self._in_use = ([link for link in well if not link.is_far] or well)[:_MOST_NODES_IN_USE]
+        nearest = min((link.distance for link in well), default=0)
+        self._in_use = [link for link in well if link.distance == nearest][:_MOST_NODES_IN_USE]
         # Where few nodes lead, those are the busiest, and calls are spread instead.
         most_lead = 4 * sum(1 for link in self._in_use if link.leads) >= 3 * len(self._in_use)
         self._leaders = [(slots, SLOTS + shard, link)

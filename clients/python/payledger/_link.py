@@ -58,8 +58,8 @@ class Link:
         self.routes: object = None
         # When its `Retry-After` ends.
         self.rest_until = 0.0
-        # Whether it says that it is outside the leading region.
-        self.is_far = False
+        # 0 in the leading region, 1 in the one that would lead next, and 2 elsewhere.
+        self.distance = 0
         self._owner = owner
         self._attempt_ticks = math.ceil(attempt_timeout * TICKS_IN_SECOND)
         self._silence_ticks = max(_LEAST_SILENCE_TICKS, self._attempt_ticks // _SILENCES_IN_ATTEMPT)
@@ -110,7 +110,7 @@ class Link:
             self._send(self._open(lasting=False), calls)
         self._unsent += self._detours
         self._detours.clear()
-        if not self.is_well or self.is_far:
+        if not self.is_well or self.distance:
             self.probe()
         self._flush_soon()
 
@@ -175,8 +175,9 @@ class Link:
             return
         self.leads = leads
         self.routes = routes
-        self._slow = isinstance(routes, dict) and routes.get("slow") is True
-        self.is_far = isinstance(routes, dict) and routes.get("far") is True
+        said = routes if isinstance(routes, dict) else {}
+        self._slow = said.get("slow") is True
+        self.distance = 0 if said.get("far") is not True else 1 if said.get("successor") is True else 2
         self._owner.heard(self, routes)
         self._recover()
         if not self._unanswered:

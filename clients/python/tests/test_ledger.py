@@ -72,10 +72,12 @@ class LedgerTest(unittest.IsolatedAsyncioTestCase):
 
     async def test_a_far_node_gets_calls_only_while_every_well_node_is_far(self) -> None:
         ledger = self.client(self.node, self.other)
-        steps = (True, False, False), (False, False, True), (True, False, False), (True, True, True)
+        near = {"far": False}
+        steps = [(True, near, False), (False, near, True), (True, near, False), (True, {"slow": True}, True),
+                 (True, {"far": True, "successor": True}, False)]
         async with asyncio.timeout(60):
-            for far, other_is_slow, is_used in steps:
-                self.node.routes, self.other.routes = {"far": far}, {"far": False, "slow": other_is_slow}
+            for far, others, is_used in steps:
+                self.node.routes, self.other.routes = {"far": far}, {**others}
                 rounds = 0
                 while rounds < 5:
                     self.node.keys = []

@@ -16,7 +16,7 @@ const RATE_FOR_GATEWAY = 500;
 const LOAD_FOR_GATEWAY = 768;
 const STEADY_MS = 5000;
 const MOST_REJECTIONS = 3;
-/** The drawback of a node outside the leading region. */
+/** The drawback of each step of a node's distance. */
 const FAR = 2;
 const FIRST_BACKOFF_MS = 20;
 const LONGEST_BACKOFF_MS = 1000;
@@ -135,7 +135,7 @@ export class Dispatcher implements LinkOwner {
     const target = this.#toLeaders ? targetOf(call) : undefined;
     let best: Link | undefined;
     for (const link of this.#inUse) {
-      if (drawback(link, call) > (link.isFar ? FAR : 0)) continue;
+      if (drawback(link, call) > FAR * link.distance) continue;
       const leads = target !== undefined && covers(link.leads, target);
       if (leads || !best || link.load < best.load) best = link;
       if (leads) break;
@@ -143,7 +143,7 @@ export class Dispatcher implements LinkOwner {
     best ??= this.#links.current
       .map((link) => ({
         link,
-        cost: drawback(link, call) + (link.restUntilMs > performance.now() ? 8 : 0) + Math.random(),
+        cost: drawback(link, call) + (link.restUntilMs > performance.now() ? 16 : 0) + Math.random(),
       }))
       .reduce((one, other) => (one.cost < other.cost ? one : other)).link;
     return best;
@@ -151,8 +151,8 @@ export class Dispatcher implements LinkOwner {
 
   #review(): void {
     const well = this.#links.current.filter((link) => link.isWell);
-    const near = well.filter((link) => !link.isFar);
-    this.#inUse = (near.length > 0 ? near : well).slice(0, MOST_NODES_IN_USE);
+    const nearest = Math.min(...well.map((link) => link.distance));
+    this.#inUse = well.filter((link) => link.distance === nearest).slice(0, MOST_NODES_IN_USE);
     this.#toLeaders = 4 * this.#inUse.filter((link) => link.leads.length > 0).length >= 3 * this.#inUse.length;
   }
 
@@ -206,8 +206,9 @@ function targetOf({ request: { target } }: Call): number {
   return typeof target === 'string' ? keyTarget(target) : target;
 }
 
-/** How much speaks against a node for a call. Each reason outweighs all lesser ones together, and a rest counts 8. */
+/** How much speaks against a node for a call. Each reason outweighs all lesser ones together, and a rest counts 16. */
 function drawback(link: Link, call: Call): number {
-  const standing = link.isWell ? (link.isFar ? FAR : 0) : 4;
-  return (call.rejectedBy?.has(link.url) ? 16 : 0) + standing + (link === call.failedOn ? 1 : 0);
+  // If none is well, the leading region has probably been lost, and the next is being elected.
+  const standing = link.isWell ? FAR * link.distance : 8 + FAR * (link.distance || 3);
+  return (call.rejectedBy?.has(link.url) ? 32 : 0) + standing + (link === call.failedOn ? 1 : 0);
 }

@@ -43,8 +43,8 @@ export class Link implements StreamOwner {
   routes: unknown;
   /** When its `Retry-After` ends. */
   restUntilMs = 0;
-  /** Whether it says that it is outside the leading region. */
-  isFar = false;
+  /** 0 in the leading region, 1 in the one that would lead next, and 2 elsewhere. */
+  distance = 0;
   readonly #endpoint: Endpoint;
   readonly #agent: Agent;
   readonly #owner: LinkOwner;
@@ -150,7 +150,7 @@ export class Link implements StreamOwner {
     if (calls.length > 0) this.#send(this.#open(false), calls);
     for (const call of this.#detours.splice(0)) this.#queue(call);
     if (!active) this.#close([...this.#streams].filter((stream) => stream.connection.isSending));
-    else if (!this.isWell || this.isFar) this.probe();
+    else if (!this.isWell || this.distance > 0) this.probe();
   }
 
   /** Asks a node that has no calls for its routes, at most once a second. */
@@ -217,7 +217,8 @@ export class Link implements StreamOwner {
     this.leads = leads;
     this.routes = routes;
     this.#slow = (routes as JsonObject).slow === true;
-    this.isFar = (routes as JsonObject).far === true;
+    const { far, successor } = routes as JsonObject;
+    this.distance = far !== true ? 0 : successor === true ? 1 : 2;
     this.#owner.heard(this, routes);
     this.#recover();
     if (this.#unanswered === 0) this.#quietTicks = 0;

@@ -55,6 +55,7 @@ test('a far node gets calls only while every well node is far', { timeout: 60_00
     { own: { far: false }, others: { far: false }, isUsed: true },
     { own: { far: true }, others: { far: false }, isUsed: false },
     { own: { far: true }, others: { far: false, slow: true }, isUsed: true },
+    { own: { far: true }, others: { far: true, successor: true }, isUsed: false },
   ];
   for (const { own, others, isUsed } of steps) {
     node.routes = own;

@@ -961,6 +961,7 @@ paths:
                   url: {type: string, description: The URL of the node that answers.}
                   slow: {type: boolean, description: 'Its machine keeps stalling, so calls should go to other nodes.'}
                   far: {type: boolean, description: 'It is outside the leading region, so calls should go to a node that is not. Absent if no regions are listed.'}
+                  successor: {type: boolean, description: Its region would lead if the leading one were lost. Absent if no regions are listed.}
                   threads: {type: integer, description: How many streams it can work on at once.}
                   gateways:
                     type: array

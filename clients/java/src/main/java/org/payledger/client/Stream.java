@@ -77,6 +77,7 @@ final class Stream {
     private volatile boolean saidUnavailable;
     private volatile boolean slow;
     private volatile boolean far;
+    private volatile boolean successor;
     private volatile JsonNode routes = MissingNode.getInstance();
 
     /**
@@ -140,6 +141,11 @@ final class Stream {
         return far;
     }
 
+    /** Whether its node says that its region would be the next to lead. */
+    boolean isSuccessor() {
+        return successor;
+    }
+
     /** How long ago it was made, last answered, or was given a call while it had none. */
     long quietNanos() {
         long nowNanos = System.nanoTime();
@@ -170,7 +176,12 @@ final class Stream {
         relieveReader();
         List<Attempt> late = attempts.takeLate(transport);
         fail(late, Reply.late(node));
-        if ((attempts.bytes() > 0 || !late.isEmpty()) && quietNanos() >= transport.silence().toNanos()) silent = true;
+        long quietNanos = quietNanos();
+        if (!silent && (attempts.bytes() > 0 || !late.isEmpty()) && quietNanos >= transport.silence().toNanos()) {
+            // The time in which it had no calls is no part of its silence.
+            answeredNanos = System.nanoTime() - quietNanos;
+            silent = true;
+        }
         // Refusals that come at once leave no call waiting, and behind a load balancer only a new stream leads elsewhere.
         if (unavailable && System.nanoTime() - unavailableSinceNanos >= transport.attemptNanos(0) / 4) retire();
         if (isSilent() && (load() == 0 || quietNanos() >= transport.attemptNanos(0))) close(Reply.late(node));
@@ -389,6 +400,7 @@ final class Stream {
         if (newRoutes != null && newRoutes.has("slots")) routes = newRoutes;
         slow = routes.path("slow").booleanValue(false);
         far = routes.path("far").booleanValue(false);
+        successor = routes.path("successor").booleanValue(false);
         if (far) LockSupport.unpark(writer);
         if (opened) return;
         opened = true;

@@ -58,8 +58,8 @@ final class Streams {
 
     private static final long FAILED_LAST = 1L << Integer.SIZE;
     private static final long FAR = 2 * FAILED_LAST;
-    private static final long SILENT = 4 * FAILED_LAST;
-    private static final long REJECTED = 8 * FAILED_LAST;
+    private static final long SILENT = 8 * FAILED_LAST;
+    private static final long REJECTED = 16 * FAILED_LAST;
     /** The streams to far nodes that are kept ready for the loss of the leading region. */
     private static final int STANDBYS = 2;
 
@@ -158,7 +158,9 @@ final class Streams {
 
     private static long penalty(Stream stream, Errand errand) {
         if (stream.isClosed() || errand.call.rejectedBy().contains(stream.node)) return REJECTED;
-        return (stream.isSilent() ? SILENT : 0) + (stream.isFar() ? FAR : 0)
+        // If all are silent, the leading region has probably been lost, and the next is being elected.
+        long place = !stream.isFar() ? (stream.isSilent() ? 3 : 0) : stream.isSuccessor() ? 1 : 2;
+        return (stream.isSilent() ? SILENT : 0) + place * FAR
                 + (stream.node.equals(errand.lastNode()) ? FAILED_LAST : 0);
     }
 

@@ -19,6 +19,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -148,6 +149,28 @@ class StreamsTest {
         nodes.get(0).close();
         nodes.get(1).script = line -> null;
         transferAll("last", 300);
+    }
+
+    @Test
+    void ofFarNodesThoseOfTheNextRegionComeFirst() {
+        openStreams();
+        nodes.forEach(node -> node.routes = "\"nodes\":1,\"far\":true,\"successor\":" + node.equals(nodes.get(1)));
+        transferUntil(client, () -> nodes.get(1).lines.size() == 1_000);
+    }
+
+    @Test
+    void aStreamThatWasIdleForLongIsNotClosedAsSoonAsItFallsSilent() throws InterruptedException {
+        var hasty = LedgerClient.builder(List.of(nodes.get(0).url()), "secret").attemptTimeout(Duration.ofSeconds(3))
+                .build();
+        transferUntil(hasty, () -> nodes.get(0).streams.get() >= 3);
+        Thread.sleep(3_500);
+        long resends = hasty.resends();
+        nodes.get(0).script = line -> {
+            LockSupport.parkNanos(Duration.ofMillis(600).toNanos());
+            return applied(key(line));
+        };
+        assertThat(hasty.transfer("late", TRANSFER).join().orThrow().id()).isEqualTo("late");
+        assertThat(hasty.resends()).isEqualTo(resends);
     }
 
     @Test

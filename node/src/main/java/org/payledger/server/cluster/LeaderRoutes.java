@@ -27,7 +27,8 @@ public record LeaderRoutes(ClusterContext node, Hosts hosts, int threads) {
 
     private record Led(int nodes, int shards, List<Slots> slots, List<Slots> followed, String cluster, long version,
             String url, List<Gateway> gateways, boolean slow, int threads,
-            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean far) {}
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean far,
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean successor) {}
 
     /** No client keeps streams to more. */
     private static final int MOST_GATEWAYS = 128;
@@ -50,12 +51,14 @@ public record LeaderRoutes(ClusterContext node, Hosts hosts, int threads) {
     private Led led() {
         ClusterMap map = node.maps().current();
         SlotMap slots = map.slots();
+        Regions regions = map.regions();
         List<Slots> led = slotsIn(Phase.LEADING, slots);
         return new Led((int) map.present().stream().filter(member -> !map.isFar(member.id())).count(), slots.shards(),
                 led,
                 led.isEmpty() ? slotsIn(Phase.FOLLOWING, slots) : List.of(), map.cluster(), map.version(),
                 map.member(node.self()).url(), slots.shards() > MOST_GATEWAYS ? List.of() : gateways(map),
-                node.gossip().isTooSlowForCallers(), threads, map.regions() == null ? null : isFar(node, hosts));
+                node.gossip().isTooSlowForCallers(), threads, regions == null ? null : isFar(node, hosts),
+                regions == null ? null : regions.successor().equals(map.member(node.self()).zone()));
     }
 
     /** A shard's gateways get equal parts of each of its ranges. */

@@ -17,6 +17,11 @@ public record Regions(List<String> order, String leading) {
         if (!order.contains(leading)) throw new IllegalArgumentException(leading + " is not one of " + order);
     }
 
+    /** The one that would lead if the leading one were lost, and all others were fit. */
+    String successor() {
+        return order.get(order.getFirst().equals(leading) ? 1 : 0);
+    }
+
     /** A zone's place in the order. Those that are not listed come last. */
     int rankOf(String zone) {
         return order.contains(zone) ? order.indexOf(zone) : order.size();
