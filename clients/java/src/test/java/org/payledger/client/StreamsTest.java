@@ -161,16 +161,16 @@ class StreamsTest {
     @Test
     void aStreamThatWasIdleForLongIsNotClosedAsSoonAsItFallsSilent() throws InterruptedException {
         var hasty = LedgerClient.builder(List.of(nodes.get(0).url()), "secret").attemptTimeout(Duration.ofSeconds(3))
-                .build();
+                .timeout(Duration.ofSeconds(15)).build();
         transferUntil(hasty, () -> nodes.get(0).streams.get() >= 3);
         Thread.sleep(3_500);
-        long resends = hasty.resends();
+        var first = new AtomicBoolean(true);
         nodes.get(0).script = line -> {
+            if (!first.getAndSet(false)) return null;
             LockSupport.parkNanos(Duration.ofMillis(600).toNanos());
-            return applied(key(line));
+            return applied("the first attempt");
         };
-        assertThat(hasty.transfer("late", TRANSFER).join().orThrow().id()).isEqualTo("late");
-        assertThat(hasty.resends()).isEqualTo(resends);
+        assertThat(hasty.transfer("late", TRANSFER).join().orThrow().id()).isEqualTo("the first attempt");
     }
 
     @Test
