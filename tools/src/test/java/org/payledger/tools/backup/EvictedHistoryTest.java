@@ -16,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.payledger.client.Json;
 import org.payledger.client.LedgerClient;
+import org.payledger.client.model.AdminLogEntry;
 import org.payledger.client.model.NewAccount;
 import org.payledger.client.model.NewPayment;
 import org.payledger.client.model.Payment;
@@ -44,6 +45,10 @@ class EvictedHistoryTest {
             LedgerClient ledger = cluster.client().build();
             ledger.createAccount(NewAccount.merchant("shop", "USD")).join().orThrow();
             ledger.createAccount(NewAccount.customer("ann", "USD", 1_000_000)).join().orThrow();
+            ledger.createApiKey("auditor", "read-only");
+            while (ledger.heads().isEmpty())
+                Thread.sleep(100);
+            Path heads = Files.writeString(root.resolve("heads.json"), cluster.run("heads"));
             while (paid.size() < PAYMENTS)
                 paid.add(ledger.pay("key-" + paid.size(), new NewPayment("ann", "shop", 100, 0, "USD")).join()
                         .orThrow());
@@ -52,6 +57,10 @@ class EvictedHistoryTest {
 
             cluster.run("cluster", "archive", "--hot-days", "0");
             SmallLedgers.await(cluster, "evicted_until", paid.getLast().created());
+            assertThat(command(cluster, "verify", "--against", heads.toString()).status()).isEqualTo(3);
+            cluster.run("verify", "--history", "--against", heads.toString());
+            assertThat(ledger.adminLog(null)).map(AdminLogEntry::action).containsExactly("api_key.create",
+                    "archive.set");
             assertServesHistory(cluster);
             assertThat(recordsVerified(cluster, "--history")).isGreaterThanOrEqualTo(PAYMENTS);
             assertThat(recordsVerified(cluster)).isLessThan(PAYMENTS);
@@ -150,7 +159,18 @@ class EvictedHistoryTest {
             assertThat(verified.err()).contains("cannot be restored", "lacks the volume with record 1");
             assertThat(restore("without-" + lost.getFileName(), "--from", archive.toString(), "--archive",
                     archive.toString(), "--fetch-on-nodes").err()).contains("lacks the volume with record 1");
-            Files.move(aside, lost);
+            if (lost.equals(history)) moveBack(aside, history);
+            else
+                Files.move(aside, lost);
+        }
+    }
+
+    /** The folder may have been made again, for the volume that has a backup's entry in the administrative log. */
+    private static void moveBack(Path aside, Path folder) throws IOException {
+        for (Path file : Disk.filesUnder(aside)) {
+            Path place = folder.resolve(aside.relativize(file));
+            Files.createDirectories(place.getParent());
+            Files.move(file, place);
         }
     }
 

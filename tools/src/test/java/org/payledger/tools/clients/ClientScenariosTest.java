@@ -126,6 +126,28 @@ class ClientScenariosTest extends Scenarios {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void aClientReadsWhoDidWhatAndTheHeads(Language language) throws Exception {
+        try (Driver client = client(language, Map.of())) {
+            Instant before = books.snapshot().asOf();
+            String root = books.apiKeys().getFirst().id();
+            String job = books.createApiKey("job", "read-only", List.of("payouts")).id();
+            String paid = id(
+                    client.value("transfer", key("top-up"), new NewTransfer("funding:USD", merchant, 1, "USD")));
+            assertThat(client.value("transaction", paid).path("actor").asString()).isEqualTo(root);
+            assertThat(client.rows(Map.of("from", before), "adminLog"))
+                    .map(row -> Stream.of("actor", "action", "subject").map(field -> row.path(field).asString())
+                            .toList())
+                    .contains(List.of(root, "api_key.create", job));
+            while (books.heads().isEmpty())
+                Thread.sleep(100);
+            assertThat(client.rows(Map.of(), "heads")).isNotEmpty().allSatisfy(head -> assertThat(
+                    books.get("/v1/heads/" + head.path("shard") + "?position=" + head.path("position")).path("hash"))
+                    .isEqualTo(head.path("hash")));
+        }
+    }
+
     private static List<String> fedPayments(Driver client, Instant after) {
         List<JsonNode> records = new ArrayList<>();
         for (int partition = 0; partition < client.value("partitions").intValue(); partition++) {

@@ -21,6 +21,7 @@ import org.payledger.client.ClientBuilder;
 import org.payledger.client.LedgerClient;
 import org.payledger.client.LedgerException;
 import org.payledger.client.Outcome;
+import org.payledger.client.model.ChainHead;
 import org.payledger.client.model.Statement;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -55,6 +56,7 @@ final class JavaDriver {
         JsonNode options = order.path("options");
         if (name.matches("trialBalance|statement|paymentsTo|paymentsBy"))
             args.add(options.get("from")).add(options.get("to"));
+        if (name.equals("adminLog")) args.add(options.get("from"));
         if (options.has("order"))
             args.add(options.path("order").asString().equals("desc") ? "newest_first" : "oldest_first");
         Method method = Stream.of(LedgerClient.class.getMethods())
@@ -79,6 +81,8 @@ final class JavaDriver {
                 Map.of("outcome", "applied", "value", applied.value(), "replayed", applied.replayed());
             case Outcome.Refused<?> refused -> Map.of("outcome", "refused", "code", refused.problem().code());
             case Outcome.Unknown<?> unknown -> Map.of("outcome", "unknown", "code", unknown.lastProblem().code());
+            case List<?> heads when heads.stream().allMatch(ChainHead.class::isInstance) ->
+                Map.of("outcome", "found", "value", heads);
             case List<?> trialBalance -> describe(Map.of("data", trialBalance));
             case Statement statement -> describe(statement.entries());
             default -> Map.of("outcome", "found", "value", result);

@@ -4,8 +4,12 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.MessageDigest;
 import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -14,11 +18,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.payledger.client.LedgerClient;
+import org.payledger.client.model.NewAccount;
+import org.payledger.client.model.NewTransfer;
+import org.payledger.client.model.Transfer;
 import org.payledger.codec.Codec;
 import org.payledger.consensus.checkpoint.Checkpoints;
 import org.payledger.consensus.checkpoint.Manifest;
+import org.payledger.ledger.model.Actor;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Entry;
+import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.ShortRecords;
 import org.payledger.ledger.model.Transaction;
 import org.payledger.ledger.shard.accounts.AccountRow;
@@ -63,8 +72,8 @@ class VerifyTest {
 
             nodes.stop(1);
             nodes.stop(2);
-            forge(nodes.directory(1), VerifyTest::withSmallerPayment, _ -> {});
-            forge(nodes.directory(2), record -> record, store -> addToBalance(store, "bob", 5000));
+            forge(nodes.directory(1), VerifyTest::withSmallerPayment, _ -> {}, _ -> {});
+            forge(nodes.directory(2), record -> record, _ -> {}, store -> addToBalance(store, "bob", 5000));
             nodes.start(1);
             nodes.start(2);
             nodes.awaitReady();
@@ -89,6 +98,95 @@ class VerifyTest {
         }
     }
 
+    @Test
+    void aRecordThatIsRewrittenWithItsChainOnEveryReplicaIsFoundOnlyByAKeptHead()
+            throws IOException, InterruptedException {
+        try (TestCluster cluster = TestCluster.start(scratch.resolve("cluster"), 3, 1)) {
+            LocalCluster nodes = cluster.nodes();
+            LedgerClient client = cluster.client().build();
+            client.createAccount(NewAccount.merchant("shop", "USD")).join().orThrow();
+            Transfer made = client.transfer("k", new NewTransfer("funding:USD", "shop", 900, "USD")).join().orThrow();
+            while (client.heads().stream().noneMatch(head -> head.time().isAfter(made.created())))
+                Thread.sleep(100);
+            Path heads = Files.writeString(scratch.resolve("heads.json"), cluster.run("heads"));
+            assertThat(cluster.run("verify", "--against", heads.toString())).contains("Heads that match: 1.");
+
+            // A node leaves a checkpoint only if it stops while it has a peer.
+            nodes.stop(2);
+            nodes.start(2);
+            nodes.awaitReady();
+            for (int node : nodes.nodes())
+                nodes.stop(node);
+            for (int node : nodes.nodes()) {
+                var forger = new Forger();
+                forge(nodes.directory(node), forger::alter, forger::hash, forger::finish);
+            }
+            nodes.startAll();
+
+            assertThat(client.transaction(made.id()).orElseThrow().actor()).isEqualTo(Forger.SCAPEGOAT.id());
+            assertThat(cluster.run("verify")).contains("The ledger is correct.");
+            TestCluster.Run run = TestCluster.command("verify", "--dir", nodes.root().toString(), "--against",
+                    heads.toString());
+            assertThat(run.status()).isEqualTo(1);
+            assertThat(run.out()).containsPattern("head +0 +the head of .* differs").doesNotContain("is correct");
+        }
+    }
+
+    @Test
+    void aMalformedFileOfHeadsIsRefusedBeforeAnythingIsSent() throws IOException {
+        String head = "{'shard':0,'position':5,'time':'2027-01-01T00:00:00Z','hash':'" + "a".repeat(64) + "'}";
+        String whole = "{'data':[" + head + "]}";
+        Path file = scratch.resolve("heads.json");
+        for (String text : List.of("", "[]", "{'data':[]}", "{'data':[null]}", whole.substring(0, 40), whole + whole,
+                "{'data':[" + head + "],'data':[" + head + "]}", whole.replace("aaa'", "'"), whole.replace(":5", ":0"),
+                whole.replace(":5", ":5.5"), whole.replace("'shard':0,", ""), whole.replace("-01T", "-41T"))) {
+            Files.writeString(file, text.replace('\'', '"'));
+            TestCluster.Run run = TestCluster.command("verify", "--dir", scratch.toString(), "--against",
+                    file.toString());
+            assertThat(run.status()).as(text).isEqualTo(2);
+            assertThat(run.err()).as(text).contains("is not the output of payledger heads");
+        }
+    }
+
+    /** Blames another key for each transfer, and makes the chain of hashes fit. */
+    private static final class Forger {
+        static final Actor SCAPEGOAT = new Actor(7);
+
+        private final MessageDigest run = Hashes.sha256();
+        private byte[] chain = new byte[32];
+        private long time;
+
+        Transaction alter(Transaction record) {
+            if (record.time() != time) {
+                if (time != 0) chain = run.digest();
+                run.update(chain);
+                time = record.time();
+            }
+            return switch (record.cause()) {
+                case Cause.Seal seal -> new Transaction(time, new Cause.Seal(chain, seal.totals()), List.of());
+                case Cause.Transfer transfer ->
+                    new Transaction(time, transfer, record.entries(), record.keyPrefix(), SCAPEGOAT);
+                default -> record;
+            };
+        }
+
+        void hash(byte[] record) {
+            run.update(record);
+        }
+
+        void finish(Store store) {
+            HexFormat hex = HexFormat.of();
+            String honest = hex.formatHex(Header.read(store).chain());
+            String forged = hex.formatHex(run.digest());
+            Map<byte[], String> headers = new IdentityHashMap<>();
+            store.scan(Table.REGISTERS, new byte[0], (key, value) -> {
+                if (hex.formatHex(value).contains(honest)) headers.put(key, hex.formatHex(value));
+                return true;
+            });
+            headers.forEach((key, row) -> store.put(Table.REGISTERS, key, hex.parseHex(row.replace(honest, forged))));
+        }
+    }
+
     /** It still sums to zero. */
     private static Transaction withSmallerPayment(Transaction record) {
         if (!(record.cause() instanceof Cause.Payment)) return record;
@@ -109,7 +207,8 @@ class VerifyTest {
                 row.unmarked())));
     }
 
-    private void forge(NodeDirectory node, UnaryOperator<Transaction> alterRecord, Consumer<Store> alterRows)
+    private void forge(NodeDirectory node, UnaryOperator<Transaction> alterRecord, Consumer<byte[]> appended,
+            Consumer<Store> alterRows)
             throws IOException {
         Path directory = node.consensus().resolve("group-0").resolve("checkpoints");
         Path work = scratch.resolve(node.root().getFileName());
@@ -123,7 +222,9 @@ class VerifyTest {
             for (long position = 1; position <= honest.lastPosition(); position++) {
                 Transaction record = ShortRecords.read(honest::read, position);
                 Transaction altered = alterRecord.apply(record);
-                forged.append(altered.equals(record) ? honest.read(position) : Transaction.CODEC.encode(altered));
+                byte[] bytes = altered.equals(record) ? honest.read(position) : Transaction.CODEC.encode(altered);
+                forged.append(bytes);
+                appended.accept(bytes);
             }
             for (Table table : Table.values()) {
                 honest.scan(table, new byte[0], (key, value) -> {
