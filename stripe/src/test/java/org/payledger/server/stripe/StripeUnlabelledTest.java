@@ -103,7 +103,7 @@ class StripeUnlabelledTest extends StripeScript {
         rig.account.connected = account;
         Sale sale = unlabelled("usd");
         String hold = isHold ? rig.hold("card", 5_000) : "";
-        for (char step : order.toCharArray()) {
+        for (int step : order.chars().toArray()) {
             if (step == 'D') dispute(sale);
             if (step == 'N') notify(isHold ? "payment" : "payment_key", isHold ? hold : "card", sale);
             if (step == 'P' && isHold) rig.capture(hold, "capture", 5_000);
