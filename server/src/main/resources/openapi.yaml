@@ -1219,7 +1219,7 @@ paths:
         It cannot be undone, and ages no key and no hold. A time that has passed changes nothing. One that is over a
         minute ahead of the answering node's clock is 400. To end a shard's wait for a check of the clocks, send a past
         time first, and then that answer's `clock` with the present time. That is 400 if `to` is over a second after
-        `clock`, or a minute before it.
+        `clock`, or a minute before it, or if the clocks of a shard that waits are over ten minutes ahead of `to`.
       requestBody:
         required: true
         content:

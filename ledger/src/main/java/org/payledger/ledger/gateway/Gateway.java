@@ -318,6 +318,11 @@ public final class Gateway {
         return new OperatorsWord(calls).confirmClocks();
     }
 
+    /** After {@link #advanceTime}: the same, unless some shards' clocks are still far ahead. The result is those shards. */
+    public CompletableFuture<List<Integer>> confirmClocksUnlessAhead() {
+        return new OperatorsWord(calls).confirmClocksUnlessAhead();
+    }
+
     /** Has a shard write a log entry, which takes its time up to its clocks. Returns that time. */
     public CompletableFuture<Long> tick(int shard) {
         return snapshots.tick(shard).thenApply(reply -> ((Reply.Status) reply).status().clock());

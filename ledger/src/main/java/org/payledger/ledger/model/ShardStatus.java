@@ -15,8 +15,10 @@ import org.payledger.codec.Since;
  * @param hasRecordsToIndex true or null
  * @param awaitsResending true while lost requests may still be sent again, and otherwise null
  * @param uncheckedLeapMicros how far its time leapt across the stops that await a check of the clocks, or null if none does
+ * @param awaitsDate in the reply to a tick, true if the shard refuses writes since its clocks are far ahead; otherwise null
  */
 public record ShardStatus(long clock, long lastPosition, List<Total> totals, List<Long> openCases,
         long parkedKeys, int shardsKnown, @Since(5) @Nullable Long recordsToBackfill,
         @Since(5) @Nullable Integer version, @Since(7) @Nullable Boolean hasRecordsToIndex,
-        @Since(7) @Nullable Boolean awaitsResending, @Since(7) @Nullable Long uncheckedLeapMicros) {}
+        @Since(7) @Nullable Boolean awaitsResending, @Since(7) @Nullable Long uncheckedLeapMicros,
+        @Since(8) @Nullable Boolean awaitsDate) {}

@@ -178,7 +178,7 @@ final class Commands {
                 state.early.tick();
                 state.overdue.flagSlowCharges();
                 state.book.save();
-                yield new Reply.Status(state.status());
+                yield new Reply.Status(state.status(awaitsDate()));
             }
             case Command.ForgetKeys(long before) -> state.horizons.forgetBefore(before);
             case Command.IndexOldRecords index -> state.oldRecords.index(index);

@@ -140,11 +140,12 @@ final class Components {
         packer = new UsePacker(store, rows, rules, header, ownedSlots, uses, isSettled);
     }
 
-    ShardStatus status() {
+    /** @param awaitsDate known only while an entry is applied, since no date is stored */
+    ShardStatus status(boolean awaitsDate) {
         return new ShardStatus(header.clock, journal.lastPosition(), header.totals.list(),
                 header.openCases(),
                 header.parkedKeys, ownedSlots.shardsKnown(), backfill.recordsLeft(),
                 header.statedVersion(), oldRecords.isUnderWay() ? true : null,
-                resending.isUnderWay() ? true : null, holds.stops.leaptMicros());
+                resending.isUnderWay() ? true : null, holds.stops.leaptMicros(), awaitsDate ? true : null);
     }
 }

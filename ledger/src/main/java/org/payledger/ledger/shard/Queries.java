@@ -116,7 +116,7 @@ final class Queries {
             case Query.Timeline timeline -> state.journal.timeline(timeline);
             case Query.SealAt seal -> state.journal.seal(seal);
             case Query.Recount asked -> state.recount.answer(asked);
-            case Query.Status _ -> new Reply.Status(state.status());
+            case Query.Status _ -> new Reply.Status(state.status(false));
             case Query.Cases list -> state.cases.list(list);
             case Query.GetRegister(String name) ->
                 state.charges.isInIndex(name)

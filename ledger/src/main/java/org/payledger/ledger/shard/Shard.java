@@ -269,7 +269,7 @@ public final class Shard {
     }
 
     public ShardStatus status() {
-        return state.status();
+        return state.status(false);
     }
 
     /**

@@ -73,8 +73,8 @@ class ClusterStatusTest {
     @Test
     void waitingForALongBackfillIsToBeDone() {
         List<ShardStatus> shards = List.of(
-                new ShardStatus(0, 0, List.of(), List.of(1L, 2L), 0, 1, 700_000L, 5, null, null, null),
-                new ShardStatus(0, 0, List.of(), List.of(4L), 0, 1, null, 5, null, null, null));
+                new ShardStatus(0, 0, List.of(), List.of(1L, 2L), 0, 1, 700_000L, 5, null, null, null, null),
+                new ShardStatus(0, 0, List.of(), List.of(4L), 0, 1, null, 5, null, null, null, null));
         ClusterStatus status = ClusterStatus.of(Clusters.founded(1, 0, 1, 1), LEADER, 0, List.of(LEADER), shards);
         assertThat(status.toDo()).singleElement().asString().contains("700000 more records");
         assertThat(status.openExceptions()).isEqualTo(7);
@@ -83,7 +83,7 @@ class ClusterStatusTest {
     @Test
     void waitingForTheIndexOfOldVoidsIsToBeDone() {
         List<ShardStatus> shards = List
-                .of(new ShardStatus(0, 0, List.of(), List.of(), 0, 1, null, 7, true, null, null));
+                .of(new ShardStatus(0, 0, List.of(), List.of(), 0, 1, null, 7, true, null, null, null));
         assertThat(Finalization.toDo(Clusters.founded(1, 0, 1, 1), List.of(LEADER), shards)).singleElement().asString()
                 .contains("voids and expiries");
     }

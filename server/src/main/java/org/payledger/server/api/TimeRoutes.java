@@ -33,13 +33,20 @@ public final class TimeRoutes {
                     .thenCompose(areRight -> gateway.log(act).thenCompose(_ -> gateway.advanceTime(Math.min(to, date)))
                             .thenCompose(
                                     time -> areRight
-                                            ? gateway.confirmClocks().thenApply(_ -> time)
+                                            ? confirm(gateway, body).thenApply(_ -> time)
                                             : completedFuture(time)))
                     .thenApply(time -> {
                         String clock = Times.format(dateMicros.getAsLong());
                         return Response.json(200, json -> json.startObject().field("time", Times.format(time))
                                 .field("clock", clock).endObject());
                     });
+        });
+    }
+
+    private static CompletableFuture<Void> confirm(Gateway gateway, Fields body) {
+        return gateway.confirmClocksUnlessAhead().thenAccept(ahead -> {
+            if (!ahead.isEmpty())
+                throw body.invalid("to", "is far behind the clocks of the shards " + ahead + "; correct those first");
         });
     }
 

@@ -30,6 +30,18 @@ public record OperatorsWord(Calls calls) {
                 }));
     }
 
+    /**
+     * Confirms the clocks, unless some are still far ahead of ledger time, which the operator has just set. A shard would follow those
+     * for good. The result is the shards that have such clocks.
+     */
+    public CompletableFuture<List<Integer>> confirmClocksUnlessAhead() {
+        return EveryShard.statuses(calls, shard -> calls.write(shard, new Command.Tick())).thenCompose(statuses -> {
+            List<Integer> ahead = IntStream.range(0, statuses.size())
+                    .filter(shard -> statuses.get(shard).awaitsDate() != null).boxed().toList();
+            return ahead.isEmpty() ? confirmClocks().thenApply(_ -> ahead) : completedFuture(ahead);
+        });
+    }
+
     /** Says whether any shard was waiting. */
     public CompletableFuture<Boolean> confirmClocks() {
         return empty(UncheckedStop.REGISTER, status -> status.uncheckedLeapMicros() != null,

@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.ledger.gateway.calls.Unavailable;
+import org.payledger.ledger.protocol.UncheckedStop;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.ledger.shard.state.Stopwatch;
@@ -32,6 +33,8 @@ public final class Batches {
     private final Timekeeper timekeeper;
     private final Supplier<ReplicaStatus> status;
     private volatile long reachedMicros;
+    /** How far the nodes doubted their clocks at the latest entry. */
+    private long doubtedMicros;
 
     public Batches(int number, int self, Loop loop, ShardState state, EntryClock clock, IntSupplier clusterVersion,
             Timekeeper timekeeper, Supplier<ReplicaStatus> status) {
@@ -88,11 +91,19 @@ public final class Batches {
         EntryDate now = dateFor(status.get()).orElse(null);
         ShardState.Open open = state.ifOpen();
         if (now == null || open == null) return null;
+        takeUndoubtedLeapForAStop(now, open.shard());
         return new Batch(rulesFor(open.shard()), now.micros(), now.doubtedMicros(),
                 timekeeper.read(steadyMicros(), now.micros()),
                 timekeeper.readLapsed(steadyMicros(), open.shard().stopwatch()),
                 status.get().forcedQuorums(), open.shard().clock(), open.shard().digest(),
                 frames.stream().map(Batch.Part::of).toList());
+    }
+
+    /** Nodes that start one at a time with wrong clocks see no jump to doubt. Their date needs the same check as one after a stop. */
+    private void takeUndoubtedLeapForAStop(EntryDate now, Shard shard) {
+        long undoubted = now.micros() - Math.max(0, doubtedMicros) - UncheckedStop.LONG_LEAP_MICROS;
+        if (undoubted > shard.clock()) timekeeper.endRunIfBefore(undoubted, steadyMicros());
+        doubtedMicros = now.doubtedMicros();
     }
 
     /** The entry with which this replica would go on alone after these, by the latest rules. */
@@ -109,6 +120,7 @@ public final class Batches {
     }
 
     public void follow(Batch batch) {
+        doubtedMicros = batch.doubtedMicros();
         if (batch.stopwatch() != null)
             timekeeper.follow(batch.stopwatch(), batch.clockMicros(), steadyMicros());
     }

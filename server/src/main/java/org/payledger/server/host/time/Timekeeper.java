@@ -11,7 +11,7 @@ import org.payledger.ledger.shard.state.Stopwatch;
  * One replica's copy of its shard's stopwatch. Within a <b>run</b> the stopwatch keeps real time, to within a round trip,
  * whoever leads. So a replica carries a run on only if it is <b>in step</b>: it has led in that run, or has had a prompt
  * answer from a replica that is in step. Log entries alone are not enough, since it cannot tell how old they are. Any
- * other leader starts a new run, and what anyone saw of the old one then only bars late captures. No date decides anything here.
+ * other leader starts a new run, and what anyone saw of the old one then only bars late captures. No date sets the stopwatch.
  * It reads no clock itself. Thread-safe.
  */
 public final class Timekeeper {
@@ -151,6 +151,14 @@ public final class Timekeeper {
         step = new Step(new Stopwatch(reading.run(), seen), own.dateMicros, seen, nowMicros, false);
         lapsed = null;
         return true;
+    }
+
+    /** Gives up the run if its last entry's date, carried on by the stopwatch, is before this one. The next entry then follows a stop. */
+    public synchronized void endRunIfBefore(long dateMicros, long nowMicros) {
+        Step known = stepAt(nowMicros);
+        if (known == null || known.dateMicros + known.ageAt(nowMicros) >= dateMicros) return;
+        noteLapsed(known, /* lived= */ true);
+        step = null;
     }
 
     public synchronized Stopwatch read(long nowMicros, long dateMicros) {
