@@ -1204,6 +1204,7 @@ paths:
                   minimum: 0
                   maximum: 36500
                   description: How long history stays on the nodes at least. 36500 is for ever, which is the default for a directory. For a bucket it is 40.
+                spare: {type: string, description: 'A second location, which gets a copy of all history that leaves the nodes, or `none`.'}
       responses:
         '200': {$ref: '#/components/responses/ClusterMap'}
     delete:
@@ -1652,6 +1653,8 @@ components:
             hot_days: {type: [integer, 'null'], description: Null if history stays on the nodes.}
             evicted_until: {type: [string, 'null'], format: date-time, description: All later history is on the nodes. Null if none has left.}
             history_elsewhere: {type: array, items: {type: string}, description: Earlier locations whose history has yet to be copied to this one.}
+            spare: {type: [string, 'null'], description: The second location of old history.}
+            volumes_without_spare: {type: [integer, 'null'], description: 'How many are not known to be there. Null if there is no such location, or some node has yet to hear of it.'}
             restorable_from: {type: [string, 'null'], format: date-time}
             restorable_until: {type: [string, 'null'], format: date-time, description: Null until some time can be restored.}
             gaps:

@@ -16,10 +16,11 @@ import org.payledger.server.objects.Location;
  * @param hasHistory true from before the first history leaves the nodes, and otherwise null
  * @param sinceMicros the ledger time at which a running cluster was given this archive, which has yet to catch up until it reaches that
  * @param former the location that it had before then, if any
+ * @param spare a second location, which has a copy of the history that has left the nodes
  */
 public record ArchiveSettings(String location, int restoreDays, @Nullable Integer hotDays,
         @Since(7) @Nullable String identity, @Since(7) @Nullable Boolean hasHistory,
-        @Since(7) @Nullable Long sinceMicros, @Since(7) @Nullable String former) {
+        @Since(7) @Nullable Long sinceMicros, @Since(7) @Nullable String former, @Since(8) @Nullable String spare) {
     /** What a restored cluster inherits. */
     public record Days(int restore, @Nullable Integer hot) {
         public static final int FIRST_VERSION = 7;
@@ -47,7 +48,7 @@ public record ArchiveSettings(String location, int restoreDays, @Nullable Intege
     }
 
     public ArchiveSettings(String location, int restoreDays, @Nullable Integer hotDays) {
-        this(location, restoreDays, hotDays, null, null, null, null);
+        this(location, restoreDays, hotDays, null, null, null, null, null);
     }
 
     public ArchiveSettings {
@@ -62,20 +63,24 @@ public record ArchiveSettings(String location, int restoreDays, @Nullable Intege
 
     public ArchiveSettings withIdentity(long of) {
         return new ArchiveSettings(location, restoreDays, hotDays, HexFormat.of().toHexDigits(of), hasHistory,
-                sinceMicros, former);
+                sinceMicros, former, spare);
     }
 
     public ArchiveSettings evictingNothing() {
-        return new ArchiveSettings(location, restoreDays, FOR_EVER, identity, hasHistory, sinceMicros, former);
+        return new ArchiveSettings(location, restoreDays, FOR_EVER, identity, hasHistory, sinceMicros, former, spare);
+    }
+
+    public ArchiveSettings withSpare(@Nullable String next) {
+        return new ArchiveSettings(location, restoreDays, hotDays, identity, hasHistory, sinceMicros, former, next);
     }
 
     public ArchiveSettings withHistory() {
-        return new ArchiveSettings(location, restoreDays, hotDays, identity, true, sinceMicros, former);
+        return new ArchiveSettings(location, restoreDays, hotDays, identity, true, sinceMicros, former, spare);
     }
 
     public ArchiveSettings after(@Nullable ArchiveSettings old, long micros) {
         return new ArchiveSettings(location, restoreDays, hotDays, identity, hasHistory, micros,
-                old == null || old.location.equals(location) ? null : old.location);
+                old == null || old.location.equals(location) ? null : old.location, spare);
     }
 
     public @Nullable Long identityAsNumber() {

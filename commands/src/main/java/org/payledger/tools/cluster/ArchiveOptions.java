@@ -108,7 +108,18 @@ public final class ArchiveOptions {
                         .collect(Collectors.joining())
                 + "."
                 + (archive.path("evicted_until").isString()
-                        ? " Some history up to " + archive.path("evicted_until").asString() + " is only there."
-                        : "");
+                        ? " Some history up to " + archive.path("evicted_until").asString()
+                                + (archive.path("spare").isString() ? " has left the nodes." : " is only there.")
+                        : "")
+                + describeSpare(archive);
+    }
+
+    private static String describeSpare(JsonNode archive) {
+        if (!archive.path("spare").isString()) return "";
+        JsonNode missing = archive.path("volumes_without_spare");
+        return " Old history is also kept in " + archive.path("spare").asString()
+                + (missing.asInt(-1) == 0
+                        ? "."
+                        : ", which may still lack " + (missing.isNumber() ? missing : "some") + " volumes.");
     }
 }

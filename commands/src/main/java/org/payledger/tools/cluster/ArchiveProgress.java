@@ -13,13 +13,17 @@ import tools.jackson.databind.JsonNode;
 record ArchiveProgress(long mapVersion, Instant changedAt) {
     private static final Pattern BAD_HISTORY = Pattern.compile("cannot be put in the archive: .* is (damaged|missing)");
 
+    private static boolean hasSpares(JsonNode archive) {
+        return !archive.path("spare").isString() || archive.path("volumes_without_spare").asInt(-1) == 0;
+    }
+
     /** It fails if waiting cannot help. */
     boolean isComplete(JsonNode status) {
         JsonNode until = status.path("archive").path("restorable_until");
         if (status.path("map_version").asLong() < mapVersion || !until.isString()
                 || Instant.parse(until.asString()).isBefore(changedAt))
             return false;
-        if (status.path("archive").path("history_elsewhere").isEmpty()) return true;
+        if (status.path("archive").path("history_elsewhere").isEmpty()) return hasSpares(status.path("archive"));
         for (JsonNode problem : status.path("problems")) {
             if (BAD_HISTORY.matcher(problem.asString()).find()) {
                 throw new CommandFailure(

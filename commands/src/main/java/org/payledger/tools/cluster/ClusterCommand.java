@@ -220,6 +220,7 @@ public final class ClusterCommand {
                     + " Default: as it is, or 30") @Nullable Integer days,
             @Option(names = "--hot-days", paramLabel = "N", description = ArchiveOptions.HOT
                     + " Default: as it is") @Nullable String hot,
+            @Option(names = "--spare", paramLabel = "LOCATION", description = "A second location for the history that leaves the nodes, or `none`. Default: as it is") @Nullable String spare,
             @Parameters(arity = "0..1", paramLabel = "LOCATION", description = ArchiveOptions.LOCATION
                     + " Default: as it is") @Nullable String location)
             throws InterruptedException {
@@ -233,6 +234,8 @@ public final class ClusterCommand {
         if (location != null) body.put("location", ArchiveOptions.locationOf(location));
         if (days != null) body.put("restore_days", days);
         if (hot != null) body.put("hot_days", ArchiveOptions.hotDaysOf(hot));
+        if (spare != null)
+            body.put("spare", spare.equals(ArchiveOptions.NONE) ? spare : ArchiveOptions.locationOf(spare));
         ClusterMap map = record(cluster, client.post(ArchiveRoutes.PATH, body, "members"));
         var progress = new ArchiveProgress(map.version(), client.snapshot().asOf());
         JsonNode status = statusOf(client);

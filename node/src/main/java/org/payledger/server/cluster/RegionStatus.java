@@ -74,9 +74,10 @@ public record RegionStatus(String name, boolean listed, boolean leading, int nod
     }
 
     private static @Nullable String soleCopy(@Nullable ArchiveSettings archive) {
-        return archive == null || archive.daysOnNodes() == null
-                ? null
-                : "Run `payledger cluster archive --hot-days forever`, unless the archive outlasts any one region."
-                        + " History that has left the nodes is only there.";
+        return archive == null || archive.spare() != null
+                || (archive.daysOnNodes() == null && archive.hasHistory() == null)
+                        ? null
+                        : "Run `payledger cluster archive --spare LOCATION`, with a bucket in another region than the archive's."
+                                + " Until then, history that leaves the nodes is lost with the archive.";
     }
 }

@@ -1,5 +1,6 @@
 package org.payledger.server.shipping;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -8,6 +9,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.server.archive.ArchiveSettings;
+import org.payledger.server.cluster.Chore;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.http.Problem;
 import org.payledger.server.routing.BackgroundGateway;
@@ -16,15 +18,48 @@ import org.payledger.server.routing.BackgroundGateway;
  * What an operator has asked of the archive. A null stays as it is in the map that is changed, which may be later than any that
  * this node had seen. A change that makes no sense throws {@link IllegalArgumentException}.
  */
-public record ArchiveChanges(@Nullable String location, @Nullable Integer restoreDays, @Nullable Integer hotDays) {
+public record ArchiveChanges(@Nullable String location, @Nullable Integer restoreDays, @Nullable Integer hotDays,
+        @Nullable String spare) {
+    /** As {@code spare}, it means that there is to be none. */
+    public static final String NO_SPARE = "none";
+
     static final String HAS_HISTORY = "some history is only in the archive, so that can be moved but not turned off";
 
+    public ArchiveChanges(@Nullable String location, @Nullable Integer restoreDays, @Nullable Integer hotDays) {
+        this(location, restoreDays, hotDays, null);
+    }
+
     /**
-     * Tries the location out, if there is one, and completes with the change of the map.
+     * Tries the locations out, if there are any, and completes with the change of the map.
      *
      * @param ledger tells the time
      */
     public CompletableFuture<UnaryOperator<ClusterMap>> prepare(Archiver archiver, ClusterMap known,
+            BackgroundGateway ledger) {
+        if (spare == null) return prepareArchive(archiver, known, ledger);
+        CompletableFuture<?> tried = spare.equals(NO_SPARE)
+                ? Chore.DONE
+                : archiver.tryOutSpare(spare).exceptionally(failure -> {
+                    throw new Problem(422, "cluster_change_refused",
+                            "the node cannot write to the spare location: " + Destination.reasonOf(failure));
+                });
+        return tried.thenCompose(_ -> prepareArchive(archiver, known, ledger))
+                .thenApply(change -> map -> withSpare(change.apply(map), spare));
+    }
+
+    private static ClusterMap withSpare(ClusterMap map, String spare) {
+        ArchiveSettings archive = requireNonNull(map.archive());
+        if (spare.equals(NO_SPARE)) return map.withArchive(archive.withSpare(null));
+        if (map.clusterVersion() < Gateway.VERSION_8) {
+            throw new IllegalArgumentException(
+                    "a spare location cannot be set during an upgrade: run `payledger cluster finalize` first");
+        }
+        if (spare.equals(archive.location()))
+            throw new IllegalArgumentException("the spare must be in another location than the archive");
+        return map.withArchive(archive.withSpare(spare));
+    }
+
+    private CompletableFuture<UnaryOperator<ClusterMap>> prepareArchive(Archiver archiver, ClusterMap known,
             BackgroundGateway ledger) {
         if (location == null) return completedFuture(map -> map.withArchive(over(map.archive())));
         return archiver.tryOut(over(known.archive())).exceptionally(failure -> {
@@ -64,6 +99,6 @@ public record ArchiveChanges(@Nullable String location, @Nullable Integer restor
         String next = requireNonNullElse(location, old.location());
         return new ArchiveSettings(next, requireNonNullElse(restoreDays, old.restoreDays()),
                 hotDays == null ? old.hotDays() : hotDays, next.equals(old.location()) ? old.identity() : null,
-                old.hasHistory(), old.sinceMicros(), old.former());
+                old.hasHistory(), old.sinceMicros(), old.former(), next.equals(old.spare()) ? null : old.spare());
     }
 }

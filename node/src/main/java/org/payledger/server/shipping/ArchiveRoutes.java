@@ -26,7 +26,7 @@ public final class ArchiveRoutes {
             BackgroundGateway background) {
         routes.post(PATH, Permission.ADMIN, request -> {
             ClusterMap known = maps.current();
-            ArchiveChanges asked = changesIn(request.fields("location", "restore_days", "hot_days"),
+            ArchiveChanges asked = changesIn(request.fields("location", "restore_days", "hot_days", "spare"),
                     known.archive() == null);
             Act act = Act.by(request.actor(), "archive.set", describe(asked));
             return asked.prepare(archiver, known, background).thenCompose(change -> cluster.change(act, change));
@@ -48,6 +48,7 @@ public final class ArchiveRoutes {
         if (asked.location() != null) words.add(asked.location());
         if (asked.restoreDays() != null) words.add("restore_days " + asked.restoreDays());
         if (asked.hotDays() != null) words.add("hot_days " + asked.hotDays());
+        if (asked.spare() != null) words.add("spare " + asked.spare());
         return words.toString();
     }
 
@@ -56,14 +57,21 @@ public final class ArchiveRoutes {
                 ? (int) body.integer("restore_days", 1, ArchiveSettings.MAX_RESTORE_DAYS)
                 : null;
         Integer hotDays = body.has("hot_days") ? (int) body.integer("hot_days", 0, ArchiveSettings.FOR_EVER) : null;
-        if (!needsLocation && !body.has("location")) return new ArchiveChanges(null, days, hotDays);
-        String location = body.string("location");
+        String spare = !body.has("spare") || body.is("spare", ArchiveChanges.NO_SPARE)
+                ? body.optionalString("spare")
+                : locationIn(body, "spare");
+        return new ArchiveChanges(needsLocation || body.has("location") ? locationIn(body, "location") : null, days,
+                hotDays, spare);
+    }
+
+    private static String locationIn(Fields body, String name) {
+        String location = body.string(name);
         if (!Location.isBucket(location) && !location.startsWith("/"))
-            throw body.invalid("location", "must be s3://bucket/prefix, or a directory's whole path");
+            throw body.invalid(name, "must be s3://bucket/prefix, or a directory's whole path");
         try {
-            return new ArchiveChanges(new Location(location).text(), days, hotDays);
+            return new Location(location).text();
         } catch (IllegalArgumentException e) {
-            throw body.invalid("location", "is wrong: " + e.getMessage());
+            throw body.invalid(name, "is wrong: " + e.getMessage());
         }
     }
 }

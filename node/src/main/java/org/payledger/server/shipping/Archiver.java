@@ -120,7 +120,7 @@ public final class Archiver implements AutoCloseable {
         checking = new Chore(loop, "check old history", archiving.chunkEvery().dividedBy(ROUNDS_PER_CHUNK),
                 () -> destination == null || destination.identity() == null
                         ? Chore.DONE
-                        : volumeChecks.round(destination.settings.location(), evictions.led()));
+                        : volumeChecks.round(destination.settings, evictions.led()));
         hosts.keepLogsAfter(
                 shard -> maps.current().archive() == null
                         ? Long.MAX_VALUE
@@ -190,6 +190,11 @@ public final class Archiver implements AutoCloseable {
                     if (reason == null) return identity;
                     throw new Unavailable(reason, false);
                 }), loop);
+    }
+
+    /** Fails if this node cannot write there. The others show that they see it when they read each volume back. */
+    CompletableFuture<Boolean> tryOutSpare(String location) {
+        return Chore.DONE.thenComposeAsync(_ -> evictions.spares.tryOut(location), loop);
     }
 
     private @Nullable String splitAmong(Map<Boolean, List<Integer>> seeing) {
@@ -344,7 +349,9 @@ public final class Archiver implements AutoCloseable {
                 evictions.beside(location, destination == null ? null : destination.identity()).stream()
                         .map(other -> "Some history is only in " + other
                                 + ". Keep that until it has been copied to the cluster's archive"),
-                Stream.of(evictions.problem(), volumeChecks.problem()).flatMap(Optional::stream)).toList();
+                Stream.of(evictions.problem(), evictions.spares.problem(), volumeChecks.problem())
+                        .flatMap(Optional::stream))
+                .toList();
     }
 
     private void show() {
@@ -370,7 +377,8 @@ public final class Archiver implements AutoCloseable {
                                 + shipper.problem()));
         shown = new Shown(new ArchiveReport(current.settings.location(), current.identity(),
                 shippers.values().stream().map(Shipper::coverage).filter(Objects::nonNull).toList(),
-                evictions.evictedMicros(), evictions.beside(current.settings.location(), current.identity())), problems,
+                evictions.evictedMicros(), evictions.beside(current.settings.location(), current.identity()),
+                current.settings.spare(), evictions.withoutSpare(current.settings.spare())), problems,
                 lagNanos);
     }
 }

@@ -1,5 +1,6 @@
 package org.payledger.server.shipping;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.io.IOException;
@@ -63,6 +64,8 @@ final class Evictions {
 
     private record Failure(String reason, long sinceNanos, long retryNanos) {}
 
+    final SpareLocation spares;
+
     private final Loop loop;
     private final Maps maps;
     private final MapRegister register;
@@ -90,6 +93,7 @@ final class Evictions {
         pieceBytes = Math.min(MOST_PIECE_BYTES, archiving.chunkBytes());
         evictAfter = archiving.evictAfter();
         readBacks = new ReadBacks(loop, maps, hosts, network, volumes);
+        spares = new SpareLocation(loop, volumes, readBacks, scratch);
     }
 
     /** Reads the catalogues, for what it reports. */
@@ -98,6 +102,8 @@ final class Evictions {
         List<Integer> led = hosts.all().stream().filter(ShardHost::leads).map(ShardHost::number).toList();
         failures.keySet().retainAll(led);
         counts.keySet().retainAll(led);
+        ArchiveSettings archive = maps.current().archive();
+        spares.retain(led, archive == null ? null : archive.spare());
         for (ShardHost host : hosts.all()) {
 
             catalogueOf(host).thenAccept(
@@ -109,7 +115,7 @@ final class Evictions {
     CompletableFuture<?> round(Destination archive) {
         CompletableFuture<Void> done = Chore.DONE;
         for (ShardHost host : hosts.all())
-            done = done.thenCompose(_ -> tend(host, archive));
+            done = done.thenCompose(_ -> tend(host, archive)).thenCompose(_ -> tendSpare(host));
         return done;
     }
 
@@ -118,6 +124,19 @@ final class Evictions {
         Map<Integer, List<Volume>> led = new TreeMap<>(listed);
         led.keySet().retainAll(hosts.all().stream().filter(ShardHost::leads).map(ShardHost::number).toList());
         return led;
+    }
+
+    /** How many volumes of the shards that this node leads are not known to be in the spare location, if there is one. */
+    @Nullable
+    Integer withoutSpare(@Nullable String spare) {
+        return spare == null ? null : spares.missingOf(led(), spare);
+    }
+
+    private CompletableFuture<Void> tendSpare(ShardHost host) {
+        ArchiveSettings archive = maps.current().archive();
+        return archive == null || archive.spare() == null || !host.leads()
+                ? Chore.DONE
+                : spares.tend(host, listed.getOrDefault(host.number(), List.of()), archive.spare()).thenRun(() -> {});
     }
 
     long evictedMicros() {
@@ -169,7 +188,7 @@ final class Evictions {
                 all -> (isWhole ? completedFuture(List.<Volume>of()) : count(host, all, settings.location(), identity))
                         .thenCompose(lacking -> identity == null
                                 ? Chore.DONE
-                                : relocate(host, all, lacking, settings.location())))
+                                : relocate(host, all, lacking, settings)))
                 .handle((_, uncopied) -> uncopied).thenCompose(uncopied -> evict(host, archive, identity)
                         .thenCompose(_ -> uncopied == null ? Chore.DONE : CompletableFuture.failedFuture(uncopied)))
                 .handle((_, failure) -> {
@@ -238,6 +257,7 @@ final class Evictions {
                             files.keepSpare(VolumeFiles.Name.of(volume), scratch);
                             return true;
                         }))
+                        .thenCompose(_ -> spares.keep(host, volume, settings.spare()))
                         .thenCompose(_ -> requireSameArchive(host, archive, identity))
                         // The mount may have gone since the last upload of the log looked at it.
                         .thenCompose(_ -> archive.write(found -> found))
@@ -276,13 +296,22 @@ final class Evictions {
     }
 
     /** A damaged volume stays where it is, and does not hold the others back. */
-    private CompletableFuture<Void> relocate(ShardHost host, List<Volume> all, List<Volume> lacking, String location) {
+    private CompletableFuture<Void> relocate(ShardHost host, List<Volume> all, List<Volume> lacking,
+            ArchiveSettings settings) {
+        String location = settings.location();
+        String spare = settings.spare();
         List<CompletableFuture<Reply>> each = new ArrayList<>();
         for (Volume volume : all) {
             String source = lacking.contains(volume) ? volume.former() : volume.location();
-            if (source == null || source.equals(location)) continue;
+            boolean isElsewhere = source != null && !source.equals(location);
+            if (!isElsewhere && (spare == null || !lacking.contains(volume))) continue;
+            String from = requireNonNull(isElsewhere ? source : spare);
             CompletableFuture<?> turn = each.isEmpty() ? Chore.DONE : each.getLast().handle((_, _) -> true);
-            each.add(turn.thenCompose(_ -> loop.offload(Loop.Workers.BACKGROUND, () -> copy(volume, source, location)))
+            each.add(turn.thenCompose(_ -> loop.offload(Loop.Workers.BACKGROUND, () -> {
+                // The archive may have been lost, and each call to it would wait for long. Nothing that is here already is read again.
+                if (isElsewhere && spare != null) volumes.restores(volume, spare, location, scratch);
+                return copy(volume, from, location);
+            }))
                     .thenCompose(moved -> readBacks.confirmCopy(host, moved).thenApply(_ -> moved))
                     .thenCompose(moved -> calls.write(volume.shard(), new Command.Relocate(moved))));
         }

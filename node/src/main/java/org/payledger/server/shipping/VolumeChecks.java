@@ -11,8 +11,10 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.protocol.Volume;
 import org.payledger.runtime.Loop;
+import org.payledger.server.archive.ArchiveSettings;
 import org.payledger.server.cluster.Chore;
 import org.payledger.server.objects.BadObject;
 import org.payledger.server.volumes.VolumeFiles;
@@ -20,7 +22,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Looks for damage to old history, copies a bad object again from its spare or the former archive, and otherwise reports
+ * Looks for damage to old history, copies a bad object again from its spare, the spare location or the former archive, and otherwise reports
  * it until it is sound. It belongs to the cluster's loop.
  */
 final class VolumeChecks {
@@ -53,7 +55,8 @@ final class VolumeChecks {
     }
 
     /** @param led the catalogues of the shards that this node leads */
-    CompletableFuture<?> round(String location, Map<Integer, List<Volume>> led) {
+    CompletableFuture<?> round(ArchiveSettings archive, Map<Integer, List<Volume>> led) {
+        String location = archive.location();
         volumes.takeSuspects().forEach(faults::putIfAbsent);
         faults.keySet().removeIf(volume -> !volume.location().equals(location));
         listedNanos.keySet().retainAll(led.keySet());
@@ -75,7 +78,7 @@ final class VolumeChecks {
         CompletableFuture<Void> done = Chore.DONE;
         for (Map.Entry<Volume, BadObject> fault : new LinkedHashMap<>(faults).entrySet()) {
             done = done.thenCompose(_ -> loop
-                    .offload(Loop.Workers.BACKGROUND, () -> mend(fault.getKey(), fault.getValue()))
+                    .offload(Loop.Workers.BACKGROUND, () -> mend(fault.getKey(), fault.getValue(), archive.spare()))
                     .exceptionally(_ -> Optional.of(fault.getValue()))
                     .thenAccept(left -> faults.compute(fault.getKey(), (_, _) -> left.orElse(null))));
         }
@@ -119,12 +122,14 @@ final class VolumeChecks {
     }
 
     /** Returns what is still wrong. */
-    private Optional<BadObject> mend(Volume volume, BadObject known) throws IOException {
+    private Optional<BadObject> mend(Volume volume, BadObject known, @Nullable String spare) throws IOException {
         VolumeFiles files = volumes.at(volume.location(), volume.shard());
         VolumeFiles.Name name = VolumeFiles.Name.of(volume);
         List<BadObject> left = files.faultsOf(name, files.sizes(), known.object()::equals);
         if (left.isEmpty()) left = files.faultsOf(name);
         if (!left.isEmpty() && files.mend(name, scratch)) return Optional.empty();
+        if (!left.isEmpty() && spare != null && volumes.restores(volume, spare, volume.location(), scratch))
+            return Optional.empty();
         String former = volume.former();
         if (!left.isEmpty() && former != null
                 && files.copy(name, volumes.at(former, volume.shard()), scratch).isEmpty())

@@ -2,7 +2,10 @@ package org.payledger.server.shipping;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -54,6 +57,27 @@ public final class Volumes {
     /** It does not block, and the store stays open. */
     ObjectStore storeAt(String location) {
         return stores.computeIfAbsent(location, _ -> opener.apply(resolve(location)));
+    }
+
+    /** Throws unless an object can be written in a location, and read back. It blocks. */
+    void tryOut(String location, long nonce) throws IOException {
+        ObjectStore store = storeAt(location);
+        String name = "trial-" + HexFormat.of().toHexDigits(nonce);
+        byte[] bytes = name.getBytes(StandardCharsets.UTF_8);
+        store.create(name, bytes);
+        if (!Arrays.equals(store.read(name), bytes)) throw BadObject.damaged(store.describe(name), "it has changed");
+        store.delete(name);
+    }
+
+    /** Brings what a location lacks of a volume from the spare location, and says whether that was all. It blocks. */
+    boolean restores(Volume volume, String spare, String location, Path scratch) {
+        try {
+            return at(location, volume.shard()).copy(VolumeFiles.Name.of(volume), at(spare, volume.shard()), scratch)
+                    .isEmpty();
+        } catch (IOException e) {
+            LOG.warn("Could not copy old history from the spare location: {}", e.getMessage());
+            return false;
+        }
     }
 
     Location resolve(String location) {
