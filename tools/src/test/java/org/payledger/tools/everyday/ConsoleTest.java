@@ -221,6 +221,21 @@ class ConsoleTest extends ConsoleScript {
     }
 
     @Test
+    void saysWhatTheLossOfEachRegionWouldDo() {
+        browser.executeScript(
+                """
+                        const region = {listed: true, leading: false, nodes: 2, nodes_up: 2, shards_led: 0};
+                        const regions = [{...region, name: 'east', nodes_up: 0, if_lost: 'serves', shards_at_risk: []},
+                            {...region, name: 'central', leading: true, if_lost: 'stops', shards_at_risk: [0, 1]}];
+                        const real = fetch;
+                        window.fetch = async (url, options) => url !== '/v1/status' ? real(url, options)
+                            : Response.json({...await (await real(url, options)).json(), regions});
+                        """);
+        assertThat(await("//tr[td[.='east']]").getText()).contains("0 of 2").endsWith("The ledger goes on");
+        assertThat(await("//tr[td[.='central']]").getText()).contains("Leading", "may stop", "2 shards at risk");
+    }
+
+    @Test
     void listsTheOtherShardsExceptionsWhileOneIsDown() {
         client.report(Notification.succeeded("evt", "web-reachable")).join();
         browser.executeScript("""

@@ -22,6 +22,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.payledger.server.archive.ArchiveSettings;
 import org.payledger.server.archive.ArchiveStatus;
 import org.payledger.server.archive.Restoration;
 import org.payledger.server.archive.RestorePlanner;
@@ -35,6 +36,7 @@ import org.payledger.tools.chaos.history.History;
  * from it to some time of the run.
  */
 final class Archives {
+    private static final String SPARE = "s3://spare";
     private static final boolean ALWAYS = Boolean.getBoolean("simulation.archive") || Losses.END_IN_A_RESTORE;
 
     /** A ledger time that covers all that was answered before a moment, and how many quorums had been forced by then. */
@@ -73,6 +75,8 @@ final class Archives {
         damages = random.nextInt(4) == 0;
         eras = evicts ? new Eras(cluster, random.split()) : null;
         if (!isOn) return;
+        var spare = new SimulatedStore(() -> 0);
+        if (cluster.plan.stretched()) bucket.apart.put(SPARE, _ -> spare);
         bucket.chunkEvery = Duration.ofMillis(250L << random.nextInt(5));
         bucket.checkpointEvery = Duration.ofSeconds(1L << random.nextInt(1, 8));
         bucket.chunkBytes = 1 << random.nextInt(10, 20);
@@ -253,9 +257,10 @@ final class Archives {
         List<NodeProcess> nodes = cluster.running();
         isSet = cluster.map().archive() != null;
         if (hasRelented) return;
+        ArchiveSettings settings = cluster.plan.stretched() ? Bucket.SETTINGS.withSpare(SPARE) : Bucket.SETTINGS;
         if (!isSet && !nodes.isEmpty() && cluster.map().format() == ClusterMap.FORMAT) {
             nodes.get(random.nextInt(nodes.size()))
-                    .change(map -> map.format() == ClusterMap.FORMAT ? map.withArchive(Bucket.SETTINGS) : map);
+                    .change(map -> map.format() == ClusterMap.FORMAT ? map.withArchive(settings) : map);
         }
         cluster.scheduler.after(Duration.ofMillis(isSet ? 2000 : 200), this::set);
     }
