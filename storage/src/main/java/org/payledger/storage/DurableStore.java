@@ -25,7 +25,12 @@ public interface DurableStore extends Store, AutoCloseable {
      * which is created if it is missing. Returns at once; later writes are not included. Checkpoints finish in order,
      * on the owner's thread. A restore or a close fails those that have not finished.
      */
-    CompletableFuture<Void> checkpoint(long logIndex, Path directory);
+    CompletableFuture<Void> checkpoint(long logIndex, Path directory, Integrity.Handover proof);
+
+    /** A checkpoint that carries no proof. */
+    default CompletableFuture<Void> checkpoint(long logIndex, Path directory) {
+        return checkpoint(logIndex, directory, Integrity.Handover.NEVER);
+    }
 
     /**
      * Like {@link #checkpoint}, but the copy holds log index 0 and does not become the state at which this store
@@ -56,6 +61,12 @@ public interface DurableStore extends Store, AutoCloseable {
 
     /** A check of every file that the store uses, or would open after a restart, for another thread to run. Cheap. */
     FileCheck checkFiles();
+
+    /** That of the present state. Any thread may ask. */
+    Integrity integrity();
+
+    /** A check for another thread to run. Cheap. */
+    Integrity.MemoryCheck checkMemory();
 
     /**
      * Whether flushes, and the closing of views, have kept up with writes. If not, the owner must write no more until {@code wake} has run, for

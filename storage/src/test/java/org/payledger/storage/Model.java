@@ -11,7 +11,9 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.store.Keys;
+import org.payledger.ledger.store.RowHash;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
@@ -50,12 +52,12 @@ public final class Model {
             switch (random.nextInt(10)) {
                 case 0, 1, 2, 3 -> {
                     byte[] value = value(random);
-                    store.put(table, key, value);
+                    write(store, table, key, value);
                     rows(table).put(key, value);
                 }
                 case 4 -> {
                     if (table.expires()) continue;
-                    store.delete(table, key);
+                    write(store, table, key, null);
                     rows(table).remove(key);
                 }
                 case 5, 6 -> {
@@ -68,6 +70,13 @@ public final class Model {
                 default -> assertThat(store.get(table, key)).isEqualTo(rows(table).get(key));
             }
         }
+    }
+
+    /** Writes as a shard does, with the row's hash. A null value deletes it. */
+    public static void write(Store store, Table table, byte[] key, byte @Nullable [] value) {
+        byte[] bytes = value == null ? key : value;
+        int length = value == null ? RowHash.DELETED : value.length;
+        store.write(table, key, key.length, bytes, 0, length, RowHash.of(key, 0, key.length, bytes, 0, length));
     }
 
     /** Compares every row and every journal record. */

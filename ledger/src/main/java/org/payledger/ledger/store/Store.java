@@ -13,6 +13,16 @@ public interface Store extends StoreReader {
 
     void delete(Table table, byte[] key);
 
+    /**
+     * Puts a copy of a row, or deletes it if the length is {@link RowHash#DELETED}. A store can prove that it still holds what it
+     * was given only if every write came this way, with its {@link RowHash}.
+     */
+    default void write(Table table, byte[] key, int keyLength, byte[] value, int offset, int length, long hash) {
+        if (length == RowHash.DELETED) delete(table, Arrays.copyOf(key, keyLength));
+        else
+            put(table, key, keyLength, value, offset, length);
+    }
+
     /** Appends a journal record, kept for ever, and returns its position. */
     long append(byte[] record);
 

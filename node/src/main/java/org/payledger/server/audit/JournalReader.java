@@ -191,6 +191,16 @@ final class JournalReader {
         if (record.isSuccess() && observer == null) return;
         Cause cause = record.cause();
         // The legs come first, since another read of the view may overwrite their ids.
+        addLegs(record, position, cause, sink);
+        List<Leg> pending = cause.pending();
+        if (pending != null)
+            pending.forEach(change -> add(change.account(), change.currency(), Figure.PENDING, change.amount(), sink));
+        unfinished = cause;
+        holdCounted = false;
+        checkInView(view, cause, sink);
+    }
+
+    static void addLegs(JournalRecord record, long position, Cause cause, Figure.Sink sink) {
         for (int i = 0; i < record.legCount(); i++) {
             JournalRecord.Leg leg = record.leg(i);
             if (leg.amount == 0 && !(cause instanceof Cause.Payment payment && i != payment.feesEntry())) continue;
@@ -200,12 +210,6 @@ final class JournalReader {
             if (i > 0 && cause instanceof Cause.Payment payment && payment.processor() != null)
                 sink.add(Figure.PENDING, leg.amount);
         }
-        List<Leg> pending = cause.pending();
-        if (pending != null)
-            pending.forEach(change -> add(change.account(), change.currency(), Figure.PENDING, change.amount(), sink));
-        unfinished = cause;
-        holdCounted = false;
-        checkInView(view, cause, sink);
     }
 
     private void checkInView(StoreReader view, Cause cause, Figure.Sink sink) {

@@ -19,13 +19,13 @@ final class Marks {
     private static final int SUFFIX_BYTES = 1 + 8 + 6;
 
     private final Sample sample;
-    private final RunningBalances balances;
+    private final BalanceRounds balances;
     private final Findings findings;
     private String account = "";
     private long previousPosition;
     private Exact previousBalance = Exact.ZERO;
 
-    Marks(Findings findings, Sample sample, RunningBalances balances) {
+    Marks(Findings findings, Sample sample, BalanceRounds balances) {
         this.balances = balances;
         this.sample = sample;
         this.findings = findings;

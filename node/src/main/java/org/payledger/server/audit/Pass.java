@@ -28,8 +28,10 @@ final class Pass {
     private static final int WHOLE_RECORDS_PER_CLOCK_READING = 32;
     /** Bounds the memory that naming takes. */
     private static final int MAX_NAMED_SLOTS = 64;
+    /** For all of a node's passes but the scrubs. */
+    static final long NODE_BYTES = Runtime.getRuntime().maxMemory() / 8;
     /** For each pass that somebody waits for. A node has no more of those at work than cores. */
-    static final long URGENT_BYTES = Runtime.getRuntime().maxMemory() / 8 / Runtime.getRuntime().availableProcessors();
+    static final long URGENT_BYTES = NODE_BYTES / Runtime.getRuntime().availableProcessors();
 
     private final Findings findings;
     private final Rights rights;
@@ -76,7 +78,8 @@ final class Pass {
         definitions = new Definitions(findings, sample);
         Sequels sequels = new Sequels(findings, sample);
         balances = new RunningBalances(wholeUpTo, mostBytes, this::position);
-        this.sweep = new Sweep(new Marks(findings, sample, balances), sequels, wholeUpTo);
+        var rounds = new BalanceRounds(balances, wholeUpTo);
+        this.sweep = new Sweep(new Marks(findings, sample, rounds), rounds, sequels, wholeUpTo);
         this.observer = (view, position, time, cause) -> {
             if (position <= observed) return;
             sequels.checkRecord(view, position, cause);

@@ -31,9 +31,11 @@ public final class RowProof implements Proof.Check, Findings.Subjects {
     private final WrongRows found;
     private final LedgerRules rules;
     private final ClaimCheck claims;
+    private final long mostBytes;
     private @Nullable Queue<Stage> stages;
 
-    public RowProof(int node, int shard, LedgerRules rules, SlotMap slots, WrongRows found) {
+    public RowProof(int node, int shard, LedgerRules rules, SlotMap slots, WrongRows found, int neighbours) {
+        mostBytes = Math.min(Pass.URGENT_BYTES, Pass.NODE_BYTES / Math.max(1, neighbours));
         claims = new ClaimCheck(rules, slot -> slots.shardOf(slot) == shard, found);
         this.found = found;
         this.rules = rules;
@@ -56,7 +58,7 @@ public final class RowProof implements Proof.Check, Findings.Subjects {
     private Queue<Stage> begin(StoreReader view) {
         var results = new ResultCheck(findings.shard(), rules, view, found);
         var pass = new Pass(findings, new Rights(null, findings, true), _ -> true,
-                new Sample(0, 0, view.lastPosition()), Pass.URGENT_BYTES,
+                new Sample(0, 0, view.lastPosition()), mostBytes,
                 null, results::observe);
         return new ArrayDeque<>(List.of(pass::advance, results::advance, claims::advance));
     }

@@ -3,7 +3,9 @@ package org.payledger.server.audit;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Objects;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Codec;
 import org.payledger.codec.Exact;
 import org.payledger.codec.MalformedException;
@@ -18,7 +20,8 @@ import org.payledger.ledger.store.Table;
  * Proves marks right while the journal is read in order, which spares {@link Marks} a random read for every entry. It
  * first subtracts a random hash of each stored mark from one of some sums. Then it follows those accounts' balances and
  * links, and adds the hash of each mark that is due. It finds nothing wrong itself: an account whose sum does not come
- * to zero, or for which there was no room, is left unproved. If old history has left the nodes, each account is
+ * to zero is left unproved. It follows as many accounts as it has room for, in the order of their keys, and leaves the rest
+ * to the {@linkplain #rest next one}, which reads the journal again. If old history has left the nodes, each account is
  * followed from its first mark after that, which is unproved too.
  */
 final class RunningBalances {
@@ -42,7 +45,10 @@ final class RunningBalances {
     private long[] table = new long[WORDS * 16];
     private int accounts;
     private byte[] cursor = {};
+    /** The first mark for whose account there was no room. */
+    private byte @Nullable [] end;
     private long floor;
+    private boolean isBegun;
     private boolean loaded;
     private int selected;
 
@@ -60,18 +66,35 @@ final class RunningBalances {
     /** Reads stored marks until about a deadline, and returns whether it has all, as it must before any figure. */
     boolean load(StoreReader view, long deadlineNanos) {
         if (loaded) return true;
-        if (cursor.length == 0) floor = new HotReader(view).catalogue.floor();
+        if (!isBegun) floor = new HotReader(view).catalogue.floor();
+        isBegun = true;
         int[] rows = {0};
         boolean[] late = {false};
         view.scan(Table.MARKS, cursor, (key, value) -> {
             late[0] = ++rows[0] % ROWS_PER_CLOCK_READING == 0 && System.nanoTime() - deadlineNanos >= 0;
             if (late[0]) return false;
-            if (RowKeys.positionOf(key) > floor && RowKeys.positionOf(key) <= upTo) expect(key, value);
+            if (RowKeys.positionOf(key) > floor && RowKeys.positionOf(key) <= upTo && !expect(key, value)) {
+                end = key;
+                return false;
+            }
             cursor = Arrays.copyOf(key, key.length + 1);
             return true;
         });
         loaded = !late[0];
         return loaded;
+    }
+
+    /** Whether a mark is among those that it had room for, or before them. */
+    boolean reaches(byte[] key) {
+        return end == null || Arrays.compareUnsigned(key, end) < 0;
+    }
+
+    /** Gives up its memory, and returns one for the accounts that it had no room for. */
+    RunningBalances rest(LongSupplier nextPosition) {
+        var rest = new RunningBalances(upTo, mostBytes, nextPosition);
+        rest.cursor = Objects.requireNonNull(end);
+        table = new long[WORDS];
+        return rest;
     }
 
     /** A sink that passes figures to another as well. */
@@ -133,10 +156,11 @@ final class RunningBalances {
         table[selected + LAST] = here * ENTRIES_PER_MARK + unmarked;
     }
 
-    private void expect(byte[] key, byte[] value) {
+    /** Returns whether there was room. */
+    private boolean expect(byte[] key, byte[] value) {
         long account = hash(key, 0, Marks.idLength(key));
         boolean isFirst = table[placeOf(account)] == 0;
-        if (isFirst && !admit(account)) return;
+        if (isFirst && !admit(account)) return false;
         try {
             Exact stored = BALANCE.decode(value);
             if (!stored.fitsLong()) spoiled.set(sumOf(account));
@@ -149,6 +173,7 @@ final class RunningBalances {
         } catch (MalformedException _) {
             spoiled.set(sumOf(account));
         }
+        return true;
     }
 
     /** Keeps the table at most three quarters full. */

@@ -16,15 +16,17 @@ final class Sweep {
 
     private final Queue<Table> tables = new ArrayDeque<>(List.of(Table.MARKS, Table.STATES, Table.THAWED));
     private final Marks marks;
+    private final BalanceRounds rounds;
     private final Sequels sequels;
     private final long wholeUpTo;
     private byte[] cursor = FIRST;
     private long rows;
 
-    Sweep(Marks marks, Sequels sequels, long wholeUpTo) {
+    Sweep(Marks marks, BalanceRounds rounds, Sequels sequels, long wholeUpTo) {
         this.wholeUpTo = wholeUpTo;
         this.sequels = sequels;
         this.marks = marks;
+        this.rounds = rounds;
     }
 
     /**
@@ -37,13 +39,16 @@ final class Sweep {
         for (Table table = tables.peek(); table != null; table = tables.peek()) {
             boolean ofMarks = table == Table.MARKS;
             boolean ofThawed = table == Table.THAWED;
+            if (ofMarks && !rounds.advance(view, deadlineNanos)) return false;
             boolean[] late = {false};
+            boolean[] beyond = {false};
             view.scan(table, view.catalogue.firstKept(table, cursor), (key, value) -> {
                 boolean isSlow = ofMarks
                         || (key.length >= RowKeys.POSITION_BYTES && RowKeys.leadingPosition(key, 0) <= wholeUpTo);
                 late[0] = ++rows % ROWS_PER_CLOCK_READING == 0 && (isSlow || rows > least)
                         && System.nanoTime() - deadlineNanos >= 0;
-                if (late[0]) return false;
+                beyond[0] = ofMarks && !rounds.reaches(key);
+                if (late[0] || beyond[0]) return false;
                 if (ofMarks) marks.check(view, key, value);
                 else if (!ofThawed) sequels.checkRow(view, key, value);
                 else if (ThawedKeys.isState(key)) sequels.checkRow(view, ThawedKeys.original(key), value);
@@ -52,8 +57,12 @@ final class Sweep {
                 return true;
             });
             if (late[0]) return false;
-            cursor = FIRST;
-            tables.remove();
+            if (beyond[0]) {
+                rounds.next();
+            } else {
+                cursor = FIRST;
+                tables.remove();
+            }
         }
         return true;
     }

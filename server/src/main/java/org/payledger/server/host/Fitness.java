@@ -40,6 +40,10 @@ public final class Fitness {
         suspect = hasFinding;
     }
 
+    boolean isSuspect() {
+        return suspect;
+    }
+
     /** Says whether no peer can connect to this node anew. One that restarts could then not follow it. */
     public void shun(boolean isUnreachable) {
         isShunned = isUnreachable;

@@ -43,7 +43,8 @@ public final class Hosts implements Sightings {
     /** Begins the checks of one shard's {@link Proof}. */
     @FunctionalInterface
     public interface Prover {
-        Proof.Check begin(int node, int shard, LedgerRules rules, SlotMap slots, WrongRows found);
+        /** @param neighbours how many of the node's replicas may have such a check at once */
+        Proof.Check begin(int node, int shard, LedgerRules rules, SlotMap slots, WrongRows found, int neighbours);
     }
 
     private static final String METRICS = "payledger.replica.";
@@ -173,10 +174,11 @@ public final class Hosts implements Sightings {
                 .description("Log entries proposed here").tag("shard", "" + shard).register(registry);
         var host = new ShardHost(shard, loops.ofShard(shard), loops.areDivided(), state, clock, clusterVersion, entries,
                 digests, examiner,
-                (slots, found) -> prover.begin(digests.self(), shard, rules, slots, found),
+                (slots, found) -> prover.begin(digests.self(), shard, rules, slots, found, open.size()),
                 machine -> consensus.open(shard, holders, machine));
         gauge(host, "leading", "1 if this replica leads", it -> it.leads() ? 1 : 0);
         gauge(host, "caught.up", "1 if this replica leads or follows", it -> it.replica().status().caughtUp() ? 1 : 0);
+        gauge(host, "proved", "1 if this replica needs no long check to serve alone", it -> it.isProved() ? 1 : 0);
         gauge(host, "applied.index", "The last log entry applied", it -> it.replica().status().appliedIndex());
         gauge(host, "waiting.bytes", "Frames that wait for the log or a quorum round", ShardHost::waitingBytes);
         gauge(host, "disk.bytes", "The store's files", it -> it.usage().diskBytes());

@@ -6,7 +6,6 @@ import org.payledger.storage.lsm.bytes.Bytes;
 import org.payledger.storage.lsm.bytes.Cursor;
 import org.payledger.storage.lsm.memtable.Changes;
 import org.payledger.storage.lsm.memtable.MemtableCursor;
-import org.payledger.storage.lsm.run.Run;
 import org.payledger.storage.lsm.run.Segment;
 import org.payledger.storage.lsm.run.Shape;
 import org.payledger.storage.lsm.work.Job;
@@ -26,13 +25,17 @@ final class Flush implements Job {
     private final Tree tree;
     private final Changes rows;
     private final Cursor cursor;
+    private final long sum;
     private final Kind kind;
     private final long newestMicros;
     private final Runnable whenEnded;
     private @Nullable RunDraft draft;
     private boolean oldest;
+    private boolean isCopied;
 
-    Flush(Tree tree, Changes rows, long mark, Kind kind, long newestMicros, Runnable whenEnded) {
+    /** @param sum what the rows should add up to */
+    Flush(Tree tree, Changes rows, long mark, long sum, Kind kind, long newestMicros, Runnable whenEnded) {
+        this.sum = sum;
         this.tree = tree;
         this.rows = rows.retain();
         this.kind = kind;
@@ -47,11 +50,19 @@ final class Flush implements Job {
             oldest = kind == Kind.WHOLE || tree.peek().runs.length == 0;
             draft = new RunDraft(tree, rows.count(), false, segment());
         }
-        if (draft.copy(cursor, tree.shape.rowsPerStep(), oldest)) return 0;
-        Run run = draft.finish(newestMicros);
-        tree.flushed(run, kind);
-        if (run != null) run.release();
+        isCopied = isCopied || !draft.copy(cursor, tree.shape.rowsPerStep(), oldest);
+        try (var _ = tree.directory.readers.visit()) {
+            if (!isCopied || !draft.finish(newestMicros)) return 0;
+        }
+        judge(draft.excessOver(sum));
+        tree.flushed(draft.run(), kind);
         return Workers.DONE;
+    }
+
+    /** A check of the memtable may have found the same. */
+    private void judge(long excess) {
+        if (kind == Kind.WHOLE || !rows.memtable().resident) rows.memtable().noteExcess(excess, tree.integrity::doubt);
+        else if (excess != 0) tree.integrity.doubt();
     }
 
     /** A memtable of the journal never reaches across the end of a segment. */

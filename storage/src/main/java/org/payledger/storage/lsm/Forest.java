@@ -7,6 +7,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -15,10 +17,13 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
 import org.payledger.storage.DamagedStore;
+import org.payledger.storage.Integrity;
 import org.payledger.storage.StoreUsage;
 import org.payledger.storage.StoreView;
+import org.payledger.storage.ViewTakenBack;
 import org.payledger.storage.lsm.bytes.Bytes;
 import org.payledger.storage.lsm.bytes.Prefetch;
+import org.payledger.storage.lsm.bytes.Row;
 import org.payledger.storage.lsm.memtable.Changes;
 import org.payledger.storage.lsm.memtable.KeyList;
 import org.payledger.storage.lsm.memtable.Memtable;
@@ -33,6 +38,7 @@ import org.payledger.storage.lsm.run.Run;
 import org.payledger.storage.lsm.run.Segment;
 import org.payledger.storage.lsm.run.Shape;
 import org.payledger.storage.lsm.summary.SummaryFile;
+import org.payledger.storage.lsm.work.Job;
 import org.payledger.storage.lsm.work.Upkeep;
 import org.payledger.storage.lsm.work.Workers;
 import org.slf4j.Logger;
@@ -50,6 +56,7 @@ final class Forest {
     private static final int HURRIED_SHARES = 2;
 
     final LsmView reader;
+    final Integrity integrity;
     private final Path home;
     private final LsmStorage storage;
     private final Workers workers;
@@ -84,7 +91,8 @@ final class Forest {
 
     /** It blocks while it loads the resident tables, the filters and the indexes. */
     Forest(LsmStorage storage, Workers workers, Path home, StoreDirectory directory, Manifest manifest,
-            List<Run> runs) throws IOException {
+            List<Run> runs, boolean isProved) throws IOException {
+        integrity = new FaultCount(isProved || (runs.isEmpty() && manifest.lastPosition() == 0));
         this.storage = storage;
         this.home = home;
         this.workers = workers;
@@ -102,7 +110,7 @@ final class Forest {
                 List<Run> own = runs.stream().filter(run -> run.info.tree().equals(shape.name())).toList();
                 Tree tree = new Tree(shape, storage, own,
                         summaries.stream().filter(file -> file.footer.tree().equals(shape.name())).toList(), directory,
-                        workers, upkeep);
+                        workers, upkeep, integrity);
                 undone.add(tree::close);
                 if (!own.isEmpty()) storage.indexes.choose();
                 Memtable whole = Residents.load(tree, storage, () -> newMemtable(true, Residents.rowsOf(tree)));
@@ -151,11 +159,13 @@ final class Forest {
                 }));
     }
 
-    void put(int tree, byte[] key, int keyLength, byte[] value, int valueOffset, int valueLength) {
+    /** @param term the row's {@linkplain Row#term term} as its writer made it */
+    void put(int tree, byte[] key, int keyLength, byte[] value, int valueOffset, int valueLength, long term) {
         reader.requireOpen();
         untendedBytes += keyLength + valueLength;
         StagedWrites waiting = staged[tree];
         Memtable memtable = active[tree];
+        memtable.expect(term);
         if (waiting == null || !waiting.offer(key, keyLength, value, valueOffset, valueLength)) {
             drain(tree);
             memtable.put(written[tree].set(key, 0, keyLength), value, valueOffset, valueLength);
@@ -207,7 +217,7 @@ final class Forest {
         tail.add(record, offset, length);
         if (tail.isFull()) {
             page = Bytes.atLeast(page, tail.maxPageBytes());
-            put(Shape.JOURNAL, JournalPage.key(position), Long.BYTES, page, 0, tail.drainTo(page));
+            put(Shape.JOURNAL, JournalPage.key(position), Long.BYTES, page, 0, tail.drainTo(page), 0);
             page = Bytes.unlessLarge(page);
             if (Segment.endsWith(position) && active[Shape.JOURNAL].keys() > 0) freeze(Shape.JOURNAL);
         }
@@ -314,6 +324,7 @@ final class Forest {
             return;
         }
         long mark = undo.openMark();
+        long changedSum = table.changedSum();
         Changes changes = Changes.of(table, table.takeChanges(mark));
         KeyList all = table.all();
         // Writing all of it, in the order that is already known, saves sorting these rows and merging them later.
@@ -321,6 +332,7 @@ final class Forest {
         trees[tree].freeze(changes);
         reader.replace(tree, reader.trees[tree].followingOn(changes, table));
         upkeep.ordered.add(new Flush(trees[tree], all != null && whole ? Changes.of(table, all) : changes, mark,
+                whole ? table.sum() : changedSum,
                 whole ? Flush.Kind.WHOLE : Flush.Kind.PLAIN, nowMicros, () -> {
                     undo.closeMark(mark);
                     backlog.wake();
@@ -341,7 +353,7 @@ final class Forest {
         weighedBytes[tree] = 0;
         trees[tree].resident = next.resident;
         reader.replace(tree, reader.trees[tree].followingOn(changes, next));
-        upkeep.ordered.add(new Flush(trees[tree], changes, UndoLog.LATEST,
+        upkeep.ordered.add(new Flush(trees[tree], changes, UndoLog.LATEST, full.changedSum(),
                 cached ? Flush.Kind.CACHED : Flush.Kind.PLAIN, nowMicros, () -> backlog.flushed(bytes)));
         full.release();
     }
@@ -424,6 +436,31 @@ final class Forest {
         return found;
     }
 
+    /** Checks the memtables as they are now, before any later capture. One that is cut short counts as a failure. */
+    BooleanSupplier checkMemoryInTurn() {
+        PinnedView check = view(BlockCache.NONE);
+        AtomicBoolean ended = new AtomicBoolean();
+        upkeep.ordered.add(new Job() {
+            @Override
+            public long step() {
+                check.run();
+                ended.set(true);
+                return Workers.DONE;
+            }
+
+            @Override
+            public boolean isFatal(RuntimeException failure) {
+                return !(failure instanceof ViewTakenBack);
+            }
+
+            @Override
+            public void end(@Nullable RuntimeException failure) {
+                check.close();
+            }
+        });
+        return ended::get;
+    }
+
     /** Flushes everything written so far, and then hands over its manifest in the background. */
     CompletableFuture<Void> capture(long logIndex, Capture.ManifestUser user) {
         reader.requireOpen();
@@ -440,7 +477,7 @@ final class Forest {
         return capture.done;
     }
 
-    StoreView view(BlockCache.Access cache) {
+    PinnedView view(BlockCache.Access cache) {
         reader.requireOpen();
         drainAll();
         long mark = undo.openMark();

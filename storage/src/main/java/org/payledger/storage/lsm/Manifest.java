@@ -3,6 +3,7 @@ package org.payledger.storage.lsm;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -12,6 +13,7 @@ import org.payledger.storage.DamagedStore;
 import org.payledger.storage.UnknownFormat;
 import org.payledger.storage.files.Disk;
 import org.payledger.storage.files.SealedFile;
+import org.payledger.storage.lsm.bytes.Bytes;
 import org.payledger.storage.lsm.run.JournalPage;
 import org.payledger.storage.lsm.run.RunInfo;
 import org.payledger.storage.lsm.run.Shape;
@@ -54,6 +56,20 @@ record Manifest(long logIndex, long lastPosition, List<byte[]> journalTail, List
         List<Path> found = Disk.list(directory).stream().filter(file -> file.toString().endsWith(SUFFIX)).toList();
         if (found.size() != 1) throw new DamagedStore(directory, "expected one manifest, found " + found.size());
         return read(found.getFirst());
+    }
+
+    /**
+     * Ends the name of a manifest that carries a {@linkplain org.payledger.storage.Integrity proof}. So the proof goes wherever the
+     * checkpoint does, earlier releases overlook it, and it does not hold for any other contents.
+     */
+    String provedSuffix() {
+        byte[] contents = CODEC.encode(this);
+        return "-proved-" + HexFormat.of().toHexDigits(Bytes.hash(contents, 0, contents.length)) + SUFFIX;
+    }
+
+    boolean isProvedIn(Path checkpoint) throws IOException {
+        String suffix = provedSuffix();
+        return Disk.list(checkpoint).stream().anyMatch(file -> file.toString().endsWith(suffix));
     }
 
     void write(Path file) throws IOException {

@@ -5,7 +5,6 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.payledger.storage.DamagedStore;
-import org.payledger.storage.lsm.bytes.Cursor;
 import org.payledger.storage.lsm.run.Run;
 import org.payledger.storage.lsm.run.Segment;
 import org.payledger.storage.lsm.run.Shape;
@@ -36,7 +35,8 @@ final class Merge implements Job {
     private final long rows;
     private final long arrivedBefore;
     private @Nullable RunDraft draft;
-    private @Nullable Cursor merged;
+    private @Nullable MergedRows merged;
+    private boolean isCopied;
     private long rowsDone;
     private int runsDone;
 
@@ -82,11 +82,14 @@ final class Merge implements Job {
         }
         // Each replica's checkpoints cut the pieces' blocks differently, so a small segment is compressed afresh.
         boolean copiesBlocks = journal && !(whole && rows == Segment.PAGES);
-        if (copiesBlocks ? joinNext(draft) : mergeSome(draft))
+        isCopied = isCopied || !(copiesBlocks ? joinNext(draft) : mergeSome(draft));
+        if (!isCopied || !draft.finish(inputs.stream().mapToLong(run -> run.info.newestMicros()).max().orElseThrow()))
             return isAhead() ? REST_NANOS * Math.min(MOST_RESTS, tree.storage.merges.get()) : 0;
-        Run output = draft.finish(inputs.stream().mapToLong(run -> run.info.newestMicros()).max().orElseThrow());
-        tree.replace(inputs, output);
-        if (output != null) output.release();
+        if (merged != null && draft.excessOver(merged.sum()) != 0) {
+            tree.integrity.doubt();
+            throw inputs.getFirst().file.damaged("its merge has other rows than went into it");
+        }
+        tree.replace(inputs, draft.run());
         return Workers.DONE;
     }
 
@@ -98,7 +101,7 @@ final class Merge implements Job {
     }
 
     private boolean mergeSome(RunDraft into) throws IOException {
-        if (merged == null) merged = Run.merged(inputs, firstKey);
+        if (merged == null) merged = new MergedRows(inputs, firstKey);
         rowsDone += tree.shape.rowsPerStep();
         return into.copy(merged, tree.shape.rowsPerStep(), oldest);
     }

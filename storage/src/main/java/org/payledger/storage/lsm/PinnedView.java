@@ -6,11 +6,12 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.store.Keys;
 import org.payledger.ledger.store.Slice;
 import org.payledger.ledger.store.Table;
+import org.payledger.storage.Integrity;
 import org.payledger.storage.StoreView;
 import org.payledger.storage.ViewTakenBack;
 
 /** A view that its store may take back from any thread. A call that is under way ends first, or stops at its next row. */
-final class PinnedView implements StoreView {
+final class PinnedView implements StoreView, Integrity.MemoryCheck {
     private static final int ENDED = Integer.MIN_VALUE;
 
     private final LsmView view;
@@ -105,6 +106,17 @@ final class PinnedView implements StoreView {
                 requireOpen(state.get());
                 visitor.accept(value);
             });
+        } finally {
+            leave();
+        }
+    }
+
+    @Override
+    public void run() {
+        enter();
+        try {
+            for (TreeReader tree : view.trees)
+                tree.checkMemory(() -> requireOpen(state.get()));
         } finally {
             leave();
         }

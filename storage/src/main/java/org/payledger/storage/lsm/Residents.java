@@ -8,6 +8,7 @@ import org.payledger.storage.DamagedStore;
 import org.payledger.storage.lsm.bytes.Bytes;
 import org.payledger.storage.lsm.bytes.Cursor;
 import org.payledger.storage.lsm.bytes.Prefetch;
+import org.payledger.storage.lsm.bytes.Row;
 import org.payledger.storage.lsm.memtable.Entries;
 import org.payledger.storage.lsm.memtable.Memtable;
 import org.payledger.storage.lsm.memtable.UndoLog;
@@ -76,7 +77,14 @@ final class Residents {
         Entries entries = table.entries;
         if (entries.bytes() - entries.garbageBytes() > MAX_COPIED_BYTES) return null;
         Memtable copy = empty.get();
-        Cursor rows = entries.inPlace(entries.lastAddress(), UndoLog.LATEST, true);
+        Cursor all = entries.inPlace(entries.lastAddress(), UndoLog.LATEST, true);
+        // The copy inherits any difference between the rows and their sum.
+        copy.expectUnchanged(table.sum());
+        Cursor rows = () -> {
+            Row row = all.next();
+            if (row != null) copy.expectUnchanged(-row.term());
+            return row;
+        };
         Prefetch window = new Prefetch();
         for (boolean more = true; more;)
             more = copy.load(rows, key, window);

@@ -8,26 +8,34 @@ import org.payledger.storage.lsm.bytes.Cursor;
 import org.payledger.storage.lsm.bytes.Row;
 import org.payledger.storage.lsm.run.Run;
 import org.payledger.storage.lsm.run.RunInfo;
+import org.payledger.storage.lsm.run.RunSum;
 import org.payledger.storage.lsm.run.RunWriter;
 import org.payledger.storage.lsm.run.Segment;
 import org.payledger.storage.lsm.run.Shape;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A run that is being written, some rows at a time. Closing it before it is finished deletes its file. */
+/** A run that is being written, some rows at a time. Closing it deletes its file, unless a tree has taken the run. */
 final class RunDraft implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RunDraft.class);
+    /** Reading a row back is so many times as quick as writing it. */
+    private static final int READ_PER_WRITTEN = 4;
 
     final RunWriter writer;
 
     private final StoreDirectory directory;
     private final Path file;
-    private boolean kept;
+    private final Shape shape;
+    private boolean isWritten;
+    /** The sum of the tombstones that were left out. */
+    private long dropped;
+    private @Nullable Run run;
+    private @Nullable RunSum readBack;
 
     RunDraft(Tree tree, long maxRows, boolean wholeBucket, @Nullable Segment segment)
             throws IOException {
         directory = tree.directory;
-        Shape shape = tree.shape;
+        shape = tree.shape;
         file = directory.newRunFile(shape.name());
         writer = new RunWriter(shape, shape.layout(maxRows, wholeBucket, tree.resident), file, maxRows, segment);
     }
@@ -41,33 +49,52 @@ final class RunDraft implements AutoCloseable {
         for (int left = count; left > 0; left--) {
             Row row = rows.next();
             if (row == null) return false;
-            if (!(oldest && row.deleted())) writer.add(row);
+            if (oldest && row.deleted()) dropped += row.term();
+            else
+                writer.add(row);
         }
         return true;
     }
 
-    /** Opens the run, or returns null if it has no rows. The caller releases it. */
+    /**
+     * Completes the file, and then reads some of it back with each call. Returns whether that has ended. The journal's runs are
+     * not read back.
+     */
+    boolean finish(long newestMicros) throws IOException {
+        if (!isWritten) open(writer.finish(newestMicros));
+        if (run == null || readBack == null) return true;
+        run.sum = readBack.advance(READ_PER_WRITTEN * shape.rowsPerStep());
+        return run.sum.isPresent();
+    }
+
+    private void open(@Nullable RunInfo info) throws IOException {
+        isWritten = true;
+        if (info == null) return;
+        run = directory.openNew(info, file);
+        directory.memory.choose();
+        run.load(directory.readers);
+        // Asking the filters of claims would cost as much as all the rest.
+        if (shape.use() != Shape.Use.LOG) readBack = new RunSum(run, shape.use() != Shape.Use.RANDOM);
+    }
+
+    /** By how much the finished run differs from the sum of the rows that it was offered. */
+    long excessOver(long offered) {
+        if (shape.use() == Shape.Use.LOG) return 0;
+        return (run == null ? 0 : run.sum.orElseThrow()) + dropped - offered;
+    }
+
+    /** The finished run, or null if it has no rows. It is good until the draft is closed. */
     @Nullable
-    Run finish(long newestMicros) throws IOException {
-        RunInfo info = writer.finish(newestMicros);
-        if (info == null) return null;
-        Run run = directory.openNew(info, file);
-        kept = true;
-        try {
-            directory.memory.choose();
-            run.load(directory.readers);
-        } catch (RuntimeException e) {
-            run.release();
-            throw e;
-        }
+    Run run() {
         return run;
     }
 
     @Override
     public void close() {
+        if (run != null) run.release();
         try {
             writer.close();
-            if (!kept) Files.deleteIfExists(file);
+            if (run == null) Files.deleteIfExists(file);
         } catch (IOException e) {
             LOG.warn("Could not remove {}; the next start will: {}", file, e.toString());
         }

@@ -126,13 +126,13 @@ final class StoreDirectory {
     }
 
     /** Makes a checkpoint directory of runs that are in use. */
-    void publish(Manifest manifest, List<SummaryFile> shared, Path target) throws IOException {
+    void publish(Manifest manifest, List<SummaryFile> shared, Path target, boolean isProved) throws IOException {
         Disk.createDirectories(target);
         for (RunInfo run : manifest.runs())
             Files.createLink(target.resolve(run.file()), home.resolve(run.file()));
         SummaryFiles.publish(shared, target);
         Disk.sync(target);
-        manifest.write(target.resolve(storage.newName() + Manifest.SUFFIX));
+        manifest.write(target.resolve(storage.newName() + (isProved ? manifest.provedSuffix() : Manifest.SUFFIX)));
     }
 
     /** Has the store open at a checkpoint whose runs are in use. */

@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.storage.DamagedStore;
+import org.payledger.storage.Integrity;
 import org.payledger.storage.lsm.bytes.Bytes;
 import org.payledger.storage.lsm.memtable.Changes;
 import org.payledger.storage.lsm.memtable.ChunkPool;
@@ -43,6 +44,7 @@ final class Tree {
     final Probe.Placing placing;
     final StoreDirectory directory;
     final LsmStorage storage;
+    final Integrity integrity;
     /** Whether its active memtable is. */
     volatile boolean resident;
 
@@ -63,7 +65,8 @@ final class Tree {
 
     /** @param summaries all that were found for it. Those that it has no use for are deleted. */
     Tree(Shape shape, LsmStorage storage, List<Run> runs, List<SummaryFile> summaries, StoreDirectory directory,
-            Workers workers, Upkeep upkeep) {
+            Workers workers, Upkeep upkeep, Integrity integrity) {
+        this.integrity = integrity;
         this.shape = shape;
         this.storage = storage;
         this.directory = directory;

@@ -43,6 +43,7 @@ class LsmModelTest {
         LsmStore store = node.open("store");
         for (Action action : actions) {
             node.runFor(random.nextInt(100));
+            assertThat(store.integrity().faults()).isZero();
             switch (action) {
                 case WRITE_FEW -> model.exercise(store, random, 40);
                 case WRITE_MANY -> model.exercise(store, random, 1_500);
@@ -89,6 +90,10 @@ class LsmModelTest {
         node.settle(store);
         store.advance(1, 0, Long.MAX_VALUE);
         model.assertHeldBy(store);
+        try (var check = store.checkMemory()) {
+            check.run();
+        }
+        assertThat(store.integrity().faults()).isZero();
         store.close();
     }
 

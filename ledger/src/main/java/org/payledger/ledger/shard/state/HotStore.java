@@ -16,10 +16,13 @@ import org.payledger.ledger.store.Table;
  */
 public final class HotStore extends HotReader implements Store {
     private final Store store;
+    /** For the rows of its own making, which come without a hash. */
+    private final Store hashing;
 
     public HotStore(Store store) {
         super(store);
         this.store = store;
+        hashing = new GuardedStore(store);
         if (catalogue.floor() > 0) store.evict(catalogue.floor());
         evictUses();
     }
@@ -41,7 +44,7 @@ public final class HotStore extends HotReader implements Store {
                     && rows.add(new Subject.Row(ThawedKeys.inSubject(table, key), value)));
         }
         keep(position, rows);
-        store.put(Table.THAWED, prefix, store.read(position));
+        hashing.put(Table.THAWED, prefix, store.read(position));
     }
 
     /** It never overwrites what has been thawed, and replies {@link Reply#OUTDATED} if a forced quorum has lost an earlier page. */
@@ -49,7 +52,7 @@ public final class HotStore extends HotReader implements Store {
         long position = page.position();
         if (!catalogue.lists(position, page.volume())) return Reply.OUTDATED;
         if (isThawed(position)) return Reply.OK;
-        var counts = new Rows<>(store, Table.THAWED, Long.class);
+        var counts = new Rows<>(hashing, Table.THAWED, Long.class);
         byte[] progress = ThawedKeys.progress(position);
         long kept = Objects.requireNonNullElse(counts.get(progress), 0L);
         if (page.from() > kept) return Reply.OUTDATED;
@@ -58,14 +61,14 @@ public final class HotStore extends HotReader implements Store {
             counts.put(progress, Math.max(kept, (long) page.from() + page.rows().size()));
         } else {
             if (kept > 0) counts.delete(progress);
-            store.put(Table.THAWED, RowKeys.position(position), page.record());
+            hashing.put(Table.THAWED, RowKeys.position(position), page.record());
         }
         return Reply.OK;
     }
 
     @Override
     public void put(Table table, byte[] key, byte[] value) {
-        if (isFrozen(table, key, 0)) store.put(Table.THAWED, thawedKey(table, key), value);
+        if (isFrozen(table, key, 0)) hashing.put(Table.THAWED, thawedKey(table, key), value);
         else
             store.put(table, key, value);
     }
@@ -79,9 +82,16 @@ public final class HotStore extends HotReader implements Store {
 
     @Override
     public void delete(Table table, byte[] key) {
-        if (isFrozen(table, key, 0)) store.delete(Table.THAWED, thawedKey(table, key));
+        if (isFrozen(table, key, 0)) hashing.delete(Table.THAWED, thawedKey(table, key));
         else
             store.delete(table, key);
+    }
+
+    @Override
+    public void write(Table table, byte[] key, int keyLength, byte[] value, int offset, int length, long hash) {
+        if (isFrozen(table, key, 0)) Store.super.write(table, key, keyLength, value, offset, length, hash);
+        else
+            store.write(table, key, keyLength, value, offset, length, hash);
     }
 
     @Override
@@ -112,6 +122,6 @@ public final class HotStore extends HotReader implements Store {
     }
 
     private void keep(long position, List<Subject.Row> rows) {
-        rows.forEach(row -> store.put(Table.THAWED, ThawedKeys.of(position, row.key()), row.value()));
+        rows.forEach(row -> hashing.put(Table.THAWED, ThawedKeys.of(position, row.key()), row.value()));
     }
 }

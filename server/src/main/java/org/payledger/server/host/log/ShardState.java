@@ -15,8 +15,10 @@ import org.payledger.ledger.store.StoreReader;
 import org.payledger.runtime.Loop;
 import org.payledger.storage.DamagedStore;
 import org.payledger.storage.DurableStore;
+import org.payledger.storage.Integrity;
 import org.payledger.storage.Storage;
 import org.payledger.storage.StoreView;
+import org.payledger.storage.ViewTakenBack;
 import org.payledger.storage.files.Disk;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -108,6 +110,25 @@ public final class ShardState {
         return loop.offload(workers, () -> {
             try (view) {
                 return task.apply(view);
+            }
+        });
+    }
+
+    /** See {@link Integrity}. Any thread may ask. */
+    public boolean isProved() {
+        Open current = open;
+        return current != null && current.store().integrity().isProved();
+    }
+
+    /** Completes with false if the store took its memory back before the check had ended. */
+    public CompletableFuture<Boolean> checkMemory(Loop.Workers workers) {
+        Integrity.MemoryCheck check = get().store().checkMemory();
+        return loop.offload(workers, () -> {
+            try (check) {
+                check.run();
+                return true;
+            } catch (ViewTakenBack _) {
+                return false;
             }
         });
     }

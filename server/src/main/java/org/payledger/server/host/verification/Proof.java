@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Replica;
@@ -12,14 +13,17 @@ import org.payledger.ledger.store.StoreReader;
 import org.payledger.runtime.Loop;
 import org.payledger.server.host.log.ShardState;
 import org.payledger.server.host.log.WrongRows;
+import org.payledger.storage.Integrity;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Checks a replica's rows against its own journal, which is the only evidence left when no replica of another origin can confirm
- * an answer. It gives no answer until then. It belongs to the replica's loop.
+ * The evidence for a replica's rows that is left when no replica of another origin can confirm an answer. It gives no answer without it.
+ *
+ * <p>A store that is {@linkplain Integrity proved} needs only a check of its memory, whatever its history. Any other needs a
+ * {@link FullCheck}, so that is made in the background as soon as the proof is missing. It belongs to the replica's loop.
  */
-public final class Proof implements ReplyVerifier.Fallback {
+public final class Proof implements ReplyVerifier.Fallback, FullCheck.Owner {
     /** The checks themselves, which are the audit's. */
     @FunctionalInterface
     public interface Checks {
@@ -42,23 +46,28 @@ public final class Proof implements ReplyVerifier.Fallback {
     private static final long PATIENCE_NANOS = SECONDS.toNanos(1);
     /** A follower that comes and goes must not have the rows checked without end. */
     private static final long FRESH_NANOS = MINUTES.toNanos(10);
-    private static final long FIRST_PAUSE_NANOS = PATIENCE_NANOS / 4;
 
     private final int shard;
     private final Loop loop;
     private final ShardState state;
     private final Replica<?> replica;
     private final Checks checks;
+    private final BooleanSupplier isContested;
     private volatile WrongRows wrongRows = new WrongRows();
-    private volatile @Nullable Run latest;
+    private volatile @Nullable Wait latest;
     private volatile Company company = Company.CONFIRMS;
+    private @Nullable FullCheck fullCheck;
+    private boolean wasProved;
 
-    public Proof(int shard, Loop loop, ShardState state, Replica<?> replica, Checks checks) {
+    /** @param isContested whether the audit has a finding, or another replica has lately had other digests or answers */
+    public Proof(int shard, Loop loop, ShardState state, Replica<?> replica, Checks checks,
+            BooleanSupplier isContested) {
         this.shard = shard;
         this.loop = loop;
         this.state = state;
         this.replica = replica;
         this.checks = checks;
+        this.isContested = isContested;
     }
 
     /** What has been found. Any thread may ask. */
@@ -67,9 +76,23 @@ public final class Proof implements ReplyVerifier.Fallback {
     }
 
     /** Whether the replica is the sole source, and has yet to check its rows. Any thread may ask. */
+    @Override
     public boolean isAwaited() {
-        Run run = latest;
-        return company == Company.NONE && (run == null || !run.over.isDone());
+        Wait wait = latest;
+        return company == Company.NONE && (wait == null || !wait.over.isDone());
+    }
+
+    @Override
+    public boolean isConfirmed() {
+        return company == Company.CONFIRMS;
+    }
+
+    /** Whether a checkpoint that is taken now may carry the store's proof. */
+    public Integrity.Handover handover() {
+        if (isContested.getAsBoolean()) return Integrity.Handover.NEVER;
+        return isConfirmed() && replica.status().members().size() > 1
+                ? Integrity.Handover.AT_ONCE
+                : Integrity.Handover.AFTER_CHECK;
     }
 
     /** Forgets the state that the replica has left. */
@@ -77,13 +100,40 @@ public final class Proof implements ReplyVerifier.Fallback {
         wrongRows = new WrongRows();
         company = Company.CONFIRMS;
         latest = null;
+        if (fullCheck != null) fullCheck.cancel();
+        fullCheck = null;
+        wasProved = state.isProved();
     }
 
-    /** Says that the audit has found something. A replica that nobody confirms checks its rows again. */
+    /** Sees to it that the store has a proof, and that its last checkpoint says so only if it has. Call it after each entry. */
+    public void tend() {
+        if (state.isProved() != wasProved) {
+            wasProved = !wasProved;
+            loop.execute(replica::checkpoint);
+            if (!wasProved) {
+                LOG.warn("The rows of shard {} are in doubt, so all will be checked against its journal", shard);
+                beginAgain();
+            }
+        }
+        if (wasProved || !wrongRows.isEmpty()) return;
+        FullCheck last = fullCheck;
+        if (last == null || (last.whole.isDone()
+                && (last.hasFailed() ? last.nanosSinceEnd() > FRESH_NANOS : !last.isCurrent())))
+            begin(new WrongRows());
+    }
+
+    /** Says that there is evidence against the rows, such as a finding. A replica that nobody confirms checks them again. */
     public void doubt() {
-        Run run = latest;
-        if (run != null && run.whole.isDone()) latest = null;
-        if (company != Company.CONFIRMS || replica.status().members().size() == 1) run();
+        ShardState.Open open = state.ifOpen();
+        if (open == null) return;
+        open.store().integrity().doubt();
+        beginAgain();
+    }
+
+    private void beginAgain() {
+        Wait wait = latest;
+        if (wait != null && wait.isOverBefore(state.get().store().integrity().faults())) latest = null;
+        if (!isConfirmed() || replica.status().members().size() == 1) await();
     }
 
     /** Says that the replica has begun to lead as the only voter, after a forced quorum. */
@@ -93,15 +143,20 @@ public final class Proof implements ReplyVerifier.Fallback {
 
     /** Begins a check unless there has been one, and says whether it has ended. Any thread may call it. */
     public boolean prepare() {
-        Run run = latest;
-        if (run == null) loop.execute(this::run);
-        return run != null && run.whole.isDone();
+        Wait wait = latest;
+        if (wait == null) loop.execute(this::await);
+        return wait != null && (wait.over.isDone() || wait.hasFailed);
     }
 
-    /** Runs a task once every row has been found right, which may be never. */
+    /** Runs a task once every row has been found to match the journal, which may be never. */
     public void whenProved(Runnable task) {
-        run().whole.thenAccept(whole -> {
-            if (whole && wrongRows.isEmpty()) task.run();
+        await().checked.thenAccept(isChecked -> {
+            if (!isChecked) return;
+            FullCheck check = wanted();
+            check.isHurried = true;
+            check.whole.thenAccept(whole -> {
+                if (whole && wrongRows.isEmpty()) task.run();
+            });
         });
     }
 
@@ -127,81 +182,113 @@ public final class Proof implements ReplyVerifier.Fallback {
             then.accept(true);
             return;
         }
-        Run run = run();
-        run.patience.thenRun(() -> then.accept(run.equals(latest) && run.over.isDone() && wrongRows.isEmpty()));
+        Wait wait = await();
+        wait.patience.thenRun(() -> then.accept(wait.equals(latest) && wait.over.isDone() && wrongRows.isEmpty()));
     }
 
     private void keep(Company next) {
-        Run run = latest;
-        if (company == Company.CONFIRMS || run == null || !run.whole.getNow(true)) run();
+        Wait wait = latest;
+        // Its check of the memory may be long past, and its full check in no hurry.
+        if (next != company && next == Company.NONE && wait != null && !wait.over.isDone()) latest = null;
+        if (company == Company.CONFIRMS || latest == null || (wait != null && wait.hasFailed)) await();
         company = next;
     }
 
-    private Run run() {
-        Run last = latest;
+    private Wait await() {
+        Wait last = latest;
         if (last != null && last.isOfUse()) return last;
-        Run run = new Run();
-        latest = run;
-        run.over.thenRun(() -> run.patience.complete(true));
-        loop.schedule(PATIENCE_NANOS, () -> run.patience.complete(true));
-        loop.execute(run::step);
-        return run;
+        Wait wait = new Wait();
+        latest = wait;
+        wait.over.thenRun(() -> wait.patience.complete(true));
+        loop.schedule(PATIENCE_NANOS, () -> wait.patience.complete(true));
+        loop.execute(wait::step);
+        return wait;
     }
 
-    /** One check of all the rows. */
-    private final class Run {
-        /** Completes with false if it could not read them all. */
-        private final CompletableFuture<Boolean> whole = new CompletableFuture<>();
-        /** Completes once waiting can show no more. */
+    /** A check whose findings count. Those of one in the background do not until then, since a majority may have the same rows. */
+    private FullCheck wanted() {
+        FullCheck last = fullCheck;
+        boolean isOfUse = last != null && !last.hasFailed() && (last.found.equals(wrongRows) || wrongRows.isEmpty())
+                && last.isCurrent() && last.nanosSinceEnd() < FRESH_NANOS;
+        FullCheck check = last != null && isOfUse ? last : begin(wrongRows);
+        wrongRows = check.found;
+        return check;
+    }
+
+    private FullCheck begin(WrongRows found) {
+        FullCheck last = fullCheck;
+        FullCheck check = new FullCheck(shard, loop, state, replica, checks, this, found);
+        fullCheck = check;
+        if (last != null) last.cancel();
+        loop.execute(check::step);
+        return check;
+    }
+
+    /** What stands before a sole source's first answer: a check of its memory, and then a full check unless its store is proved. */
+    private final class Wait {
+        /** Completes once the memory has been checked, or with false if it was given up before that. */
+        private final CompletableFuture<Boolean> checked = new CompletableFuture<>();
         private final CompletableFuture<Boolean> over = new CompletableFuture<>();
         private final CompletableFuture<Boolean> patience = new CompletableFuture<>();
-        private @Nullable Check check;
         private final long beganNanos = loop.nanoTime();
+        private volatile boolean hasFailed;
         private long endedNanos;
-        private long pauseNanos = FIRST_PAUSE_NANOS;
+        /** The store's when it ended. */
+        private long faults;
 
         boolean isOfUse() {
-            return !whole.isDone() || (whole.getNow(false) && loop.nanoTime() - endedNanos < FRESH_NANOS);
+            return !hasFailed && (!over.isDone() || loop.nanoTime() - endedNanos < FRESH_NANOS);
+        }
+
+        boolean isOverBefore(long presentFaults) {
+            return over.isDone() && faults < presentFaults;
         }
 
         void step() {
-            if (equals(latest)) replica.readLocal(this::read, () -> loop.schedule(FIRST_PAUSE_NANOS, this::step));
+            if (!equals(latest)) checked.complete(false);
             else
-                whole.complete(false);
+                replica.readLocal(this::checkMemory, () -> loop.schedule(FullCheck.FIRST_PAUSE_NANOS, this::step));
         }
 
-        private void read() {
-            if (check == null) check = checks.begin(state.get().shard().slots(), wrongRows);
-            state.onView(isAwaited() ? Loop.Workers.URGENT : Loop.Workers.BACKGROUND, check::advance)
-                    .whenComplete((ended, failure) -> {
-                        if (failure != null) fail(failure);
-                        else if (ended) end();
-                        else
-                            step();
-                    });
+        private void checkMemory() {
+            Integrity integrity = state.get().store().integrity();
+            state.checkMemory(isAwaited() ? Loop.Workers.URGENT : Loop.Workers.BACKGROUND).whenComplete((ended, failure) -> {
+                if (failure != null) integrity.doubt();
+                if (failure != null || ended) replica.readLocal(() -> decide(integrity), this::step);
+                else
+                    loop.schedule(FullCheck.FIRST_PAUSE_NANOS, this::step);
+            });
         }
 
-        /** A replica that stands alone tries again, ever less often. Waiting would not help if a file is damaged. */
-        private void fail(Throwable failure) {
-            LOG.warn("Could not check the rows of shard {} against its journal: {}", shard, failure.toString());
-            if (company == Company.CONFIRMS || !equals(latest)) {
-                whole.complete(false);
+        private void decide(Integrity integrity) {
+            if (!equals(latest) || !integrity.equals(state.get().store().integrity())) {
+                loop.execute(this::step);
                 return;
             }
-            if (replica.reportFault(failure)) over.complete(true);
-            check = null;
-            loop.schedule(pauseNanos, this::step);
-            pauseNanos = Math.min(2 * pauseNanos, FRESH_NANOS);
+            if (integrity.isProved() && isContested.getAsBoolean()) integrity.doubt();
+            FullCheck check = wanted();
+            if (integrity.isProved() && wrongRows.isEmpty()) {
+                LOG.info("The rows of shard {} are as they were written, which took {} ms to check", shard,
+                        (loop.nanoTime() - beganNanos) / 1_000_000);
+                end(integrity);
+            } else {
+                check.isHurried |= isAwaited();
+                check.over.thenRun(() -> end(integrity));
+                check.whole.thenAccept(whole -> {
+                    if (!whole) fail();
+                });
+            }
+            checked.complete(true);
         }
 
-        private void end() {
+        private void fail() {
+            hasFailed = true;
+            if (equals(latest) && isAwaited()) await();
+        }
+
+        private void end(Integrity integrity) {
             endedNanos = loop.nanoTime();
-            if (wrongRows.isEmpty())
-                LOG.info("The rows of shard {} match its journal, which took {} ms to check", shard,
-                        (endedNanos - beganNanos) / 1_000_000);
-            else
-                LOG.error("Some rows of shard {} contradict its journal, so it refuses what needs them", shard);
-            whole.complete(true);
+            faults = integrity.faults();
             over.complete(true);
         }
     }

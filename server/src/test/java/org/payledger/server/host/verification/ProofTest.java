@@ -20,6 +20,7 @@ import org.payledger.runtime.Loop;
 import org.payledger.server.host.log.ShardState;
 import org.payledger.server.host.log.WrongRows;
 import org.payledger.simulator.Simulation;
+import org.payledger.storage.Integrity;
 import org.payledger.storage.Storage;
 
 final class ProofTest {
@@ -32,13 +33,19 @@ final class ProofTest {
             });
     private final ShardState state;
     private final Proof proof;
+    private boolean isContested;
+    private int begun;
     private Predicate<WrongRows> step = _ -> true;
 
     ProofTest(@TempDir Path directory) throws IOException {
         state = new ShardState(Storage.create(16 << 20), loop, directory,
                 store -> new Shard(0, LedgerRules.defaults(1), SlotMap.even(1), store));
         state.restore(null);
-        proof = new Proof(0, loop, state, replica, (_, found) -> _ -> step.test(found));
+        state.get().store().integrity().doubt();
+        proof = new Proof(0, loop, state, replica, (_, found) -> {
+            begun++;
+            return _ -> step.test(found);
+        }, () -> isContested);
     }
 
     @AfterEach
@@ -88,6 +95,67 @@ final class ProofTest {
         };
         assertThat(vouch()).isFalse();
         assertStillChecks();
+    }
+
+    @Test
+    void aProvedStoreAnswersWithoutWaitingAndIsStillCheckedInFull() {
+        prove();
+        step = _ -> false;
+        assertThat(vouch()).isTrue();
+        assertStillChecks();
+        assertThat(state.isProved()).isFalse();
+    }
+
+    @Test
+    void aRowThatChangedAfterTheProofMakesItWait() {
+        prove();
+        state.get().store().put(Table.STATES, new byte[1], new byte[1]);
+        step = _ -> false;
+        assertThat(vouch()).isFalse();
+    }
+
+    @Test
+    void aProofIsNeitherUsedNorHandedOnWhileItIsContested() {
+        prove();
+        isContested = true;
+        step = _ -> false;
+        assertThat(proof.handover()).isEqualTo(Integrity.Handover.NEVER);
+        assertThat(vouch()).isFalse();
+    }
+
+    @Test
+    void aStoreWithNoProofGetsOneInTheBackground() {
+        loop.execute(proof::tend);
+        simulation.scheduler().runFor(Duration.ofSeconds(1));
+        assertThat(state.isProved()).isTrue();
+    }
+
+    @Test
+    void whatIsFoundInTheBackgroundCountsOnlyOnceItStandsAlone() {
+        step = ProofTest::findOne;
+        loop.execute(proof::tend);
+        simulation.scheduler().runFor(Duration.ofSeconds(1));
+        assertThat(proof.wrongRows().isEmpty()).isTrue();
+        assertThat(state.isProved()).isFalse();
+        step = _ -> false;
+        assertThat(vouch()).isFalse();
+        assertThat(proof.isAwaited()).isFalse();
+        assertThat(proof.wrongRows().isEmpty()).isFalse();
+    }
+
+    @Test
+    void aCheckFromBeforeAFaultIsBegunAgain() {
+        step = _ -> false;
+        loop.execute(proof::tend);
+        simulation.scheduler().runFor(Duration.ofSeconds(1));
+        state.get().store().put(Table.STATES, new byte[1], new byte[1]);
+        assertThat(vouch()).isFalse();
+        assertThat(begun).isEqualTo(2);
+    }
+
+    private void prove() {
+        Integrity integrity = state.get().store().integrity();
+        integrity.prove(integrity.faults());
     }
 
     private void assertStillChecks() {

@@ -1,13 +1,14 @@
 package org.payledger.storage.lsm.bytes;
 
 import java.util.Arrays;
+import org.payledger.ledger.store.RowHash;
 
 /** Points at a key and its value inside someone else's buffers, until their owner moves it. */
 public class Row {
     public static final int MAX_KEY_BYTES = (1 << 14) - 1;
 
     /** The value length of a tombstone. */
-    public static final int DELETED = -1;
+    public static final int DELETED = RowHash.DELETED;
 
     public byte[] key = Bytes.NONE;
     public int keyOffset;
@@ -34,6 +35,11 @@ public class Row {
 
     public final byte[] copyValue() {
         return Arrays.copyOfRange(value, valueOffset, valueOffset + valueLength);
+    }
+
+    /** What it adds to a sum of rows. */
+    public final long term() {
+        return RowHash.term(RowHash.of(key, keyOffset, keyLength, value, valueOffset, valueLength));
     }
 
     public final long prefix() {

@@ -3,6 +3,8 @@ package org.payledger.storage.lsm.memtable;
 import java.lang.invoke.VarHandle;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.store.RowHash;
+import org.payledger.storage.lsm.bytes.Bytes;
 import org.payledger.storage.lsm.bytes.Counted;
 import org.payledger.storage.lsm.bytes.Cursor;
 import org.payledger.storage.lsm.bytes.Memory;
@@ -34,6 +36,12 @@ public final class Memtable extends Counted {
     /** The rows with lower stamps are not among the changed ones. */
     private long changedSince = UndoLog.LOADED + 1;
     private @Nullable KeyList all;
+    private final Row replaced = new Row();
+    /** What the {@linkplain Row#term terms} of all its rows and tombstones should add up to, and those of the changed ones. */
+    private long sum;
+    private long changedSum;
+    /** By how much the rows were last seen to differ from the sum. */
+    private long excess;
     private int keys;
     private long lowestPrefix = Long.MAX_VALUE;
     private long highestPrefix = Long.MIN_VALUE;
@@ -81,11 +89,37 @@ public final class Memtable extends Counted {
         return lowestPrefix;
     }
 
+    public long sum() {
+        return sum;
+    }
+
+    public long changedSum() {
+        return changedSum;
+    }
+
+    /** Takes the {@linkplain Row#term term} of a row that is about to be put. */
+    public void expect(long term) {
+        sum += term;
+        changedSum += term;
+    }
+
+    /** Takes the term of a row that it should have been loaded with, but was not. */
+    public void expectUnchanged(long term) {
+        sum += term;
+    }
+
+    /** Takes the difference between its rows and their sum. Any thread may call it. */
+    public synchronized void noteExcess(long difference, Runnable ifChanged) {
+        if (difference != excess) ifChanged.run();
+        excess = difference;
+    }
+
     /** Starts a new list of changes at a mark that has just been opened. The caller releases the old one. */
     public KeyList takeChanges(long mark) {
         KeyList taken = changed;
         changed = newList();
         changedSince = mark;
+        changedSum = 0;
         return taken;
     }
 
@@ -99,10 +133,37 @@ public final class Memtable extends Counted {
             return;
         }
         long stamp = entries.stamp(address);
+        long gone = termAt(address, key);
+        sum -= gone;
         if (stamp < changedSince) changed.add(key.prefix, address);
+        else
+            changedSum -= gone;
         if (stamp < Math.max(changedSince, undo.newestMark())) entries.restamp(address);
         int moved = entries.overwrite(address, key, value, valueOffset, valueLength);
         if (moved != address) index.set(key.tag, address, moved);
+    }
+
+    private long termAt(int address, Probe key) {
+        entries.readValue(address, UndoLog.LATEST, replaced);
+        long hash = RowHash.of(key.bytes, key.offset, key.length, replaced.value, 0, replaced.valueLength);
+        replaced.value = Bytes.unlessLarge(replaced.value);
+        return RowHash.term(hash);
+    }
+
+    /**
+     * The sum of its rows at a mark, each as a look-up finds it.
+     *
+     * @param lastAddress that of its entries at the mark
+     * @param eachRow may throw to end it
+     */
+    public long addUp(int lastAddress, long mark, Probe probe, Runnable eachRow) {
+        Cursor rows = entries.inPlace(lastAddress, mark, true);
+        long total = 0;
+        for (Row row = rows.next(); row != null; row = rows.next()) {
+            eachRow.run();
+            if (find(probe.set(row.key, 0, row.keyLength), mark, row)) total += row.term();
+        }
+        return total;
     }
 
     /**
@@ -114,6 +175,7 @@ public final class Memtable extends Counted {
         int count = 0;
         for (Row row; count < Prefetch.ROWS && (row = rows.next()) != null;) {
             if (row.deleted()) continue;
+            sum += row.term();
             key.set(row.key, row.keyOffset, row.keyLength);
             window.addresses[count] = add(UndoLog.LOADED, key, row.value, row.valueOffset, row.valueLength);
             window.places[count] = index.firstSlot(key.tag);

@@ -3,6 +3,7 @@ package org.payledger.storage.lsm.run;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.payledger.storage.lsm.bytes.Bytes;
@@ -22,6 +23,8 @@ public final class Run extends Counted {
     public final BlockIndex index;
     public final Region filterRegion;
     public final Region indexRegion;
+    /** Of its rows' terms, once it has been {@linkplain RunSum read back}. */
+    public volatile OptionalLong sum = OptionalLong.empty();
     private final Outline outline;
     private final Consumer<Run> whenUnused;
 

@@ -55,6 +55,14 @@ public final class RunCursor extends Row implements Cursor {
         return this;
     }
 
+    int block() {
+        return block;
+    }
+
+    boolean endsBlock() {
+        return at == blocks.end;
+    }
+
     private void enter(int number) {
         blocks.load(number);
         block = number;

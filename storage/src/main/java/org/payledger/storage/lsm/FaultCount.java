@@ -1,0 +1,34 @@
+package org.payledger.storage.lsm;
+
+import java.util.concurrent.atomic.AtomicLong;
+import org.payledger.storage.Integrity;
+
+/** The {@link Integrity} of one {@link Forest}. */
+final class FaultCount implements Integrity {
+    private final AtomicLong faults = new AtomicLong();
+    private final AtomicLong provedAt;
+
+    FaultCount(boolean isProved) {
+        provedAt = new AtomicLong(isProved ? 0 : -1);
+    }
+
+    @Override
+    public long faults() {
+        return faults.get();
+    }
+
+    @Override
+    public boolean isProved() {
+        return provedAt.get() == faults.get();
+    }
+
+    @Override
+    public void prove(long then) {
+        provedAt.accumulateAndGet(then, Math::max);
+    }
+
+    @Override
+    public void doubt() {
+        faults.incrementAndGet();
+    }
+}
