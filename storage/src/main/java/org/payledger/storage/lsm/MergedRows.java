@@ -62,7 +62,8 @@ final class MergedRows implements Cursor {
         @SuppressWarnings("ReferenceEquality")
         private boolean isHidden(Row own) {
             for (int newer = 0; newer < age && given != null; newer++) {
-                if (inputs.get(newer).row == given) return own.compareKey(given.key, given.keyOffset, given.keyLength) == 0;
+                if (inputs.get(newer).row == given)
+                    return own.compareKey(given.key, given.keyOffset, given.keyLength) == 0;
             }
             return false;
         }

@@ -114,6 +114,10 @@ final class Invariants {
                 diary.require(
                         !String.valueOf(host.fitness().problem()).contains("contradict its journal") || hasWrongRows,
                         "Rows match the journal", () -> "node " + node.id + " shard " + host.number());
+                diary.require(
+                        host.isProved() || !status.caughtUp() || cluster.wasRecovered || cluster.plan.replicas() == 1
+                                || hasWrongRows,
+                        "A store keeps its proof", () -> "node " + node.id + " shard " + host.number());
                 cluster.confirmations.look(node.id, host, String.valueOf(host.fitness().problem()));
                 ReplicaStatus before = seen.put(host, status);
                 if (before != null && !status.equals(before)) changed(node, host, before, status);

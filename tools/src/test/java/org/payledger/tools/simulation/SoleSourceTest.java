@@ -95,6 +95,42 @@ final class SoleSourceTest extends DivergenceScript {
     }
 
     @Test
+    void aRowThatHasLongBeenProvedIsRefusedIfItGoesWrongJustBeforeASecondDeath() {
+        copyFromTheLeader((leader + 1) % 3);
+        assertThat(cluster.ids()).allMatch(id -> host(id).isProved());
+        List.of(leader, (leader + 1) % 3).forEach(this::forget);
+        cluster.machine((leader + 2) % 3).kill();
+        assertRefusesOnlyTheTransfer();
+    }
+
+    @Test
+    void aCheckpointWithAWrongRowProvesNothingAfterARestart() {
+        forget(leader);
+        cluster.demand("a checkpoint", host(leader).replica().checkpoint()::isDone);
+        cluster.machine(leader).kill();
+        cluster.start(leader);
+        cluster.demand("a cluster that is well", cluster::isWell);
+        assertThat(host(leader).isProved()).isFalse();
+        force();
+        assertRefusesOnlyTheTransfer();
+    }
+
+    @Test
+    void aStoreThatHasLostItsProofGetsAnotherInTheBackgroundAndKeepsIt() {
+        int follower = (leader + 1) % 3;
+        alter(follower, store -> store.put(Table.STATES, RowKeys.position(transfer.position()),
+                requireNonNull(store.get(Table.STATES, RowKeys.position(transfer.position())))));
+        cluster.demand("a checkpoint", host(follower).replica().checkpoint()::isDone);
+        assertThat(host(follower).isProved()).isFalse();
+        cluster.scheduler.runFor(Duration.ofSeconds(10));
+        cluster.machine(follower).kill();
+        cluster.start(follower);
+        cluster.demand("an open store", () -> cluster.up(follower) != null
+                && requireNonNull(cluster.up(follower)).hosts().stream().anyMatch(any -> any.usage().diskBytes() > 0));
+        assertThat(host(follower).isProved()).isTrue();
+    }
+
+    @Test
     void replicasThatAreAllCopiesOfOnePayNoKeyAgainWhoseClaimIsLost() {
         call(payment("once", "bob", 1));
         alter(leader, store -> claimsIn(store).forEach(key -> store.delete(Table.CLAIMS, key)));

@@ -132,7 +132,8 @@ final class FullCheck {
             LOG.info("The rows of shard {} match its journal, which took {} ms to check", shard,
                     (endedNanos - beganNanos) / 1_000_000);
         } else {
-            LOG.error("Some rows of shard {} contradict its journal. As a sole source it refuses what needs them", shard);
+            LOG.error("Some rows of shard {} contradict its journal. As a sole source it refuses what needs them",
+                    shard);
         }
         whole.complete(true);
         over.complete(true);

@@ -252,12 +252,13 @@ public final class Proof implements ReplyVerifier.Fallback, FullCheck.Owner {
 
         private void checkMemory() {
             Integrity integrity = state.get().store().integrity();
-            state.checkMemory(isAwaited() ? Loop.Workers.URGENT : Loop.Workers.BACKGROUND).whenComplete((ended, failure) -> {
-                if (failure != null) integrity.doubt();
-                if (failure != null || ended) replica.readLocal(() -> decide(integrity), this::step);
-                else
-                    loop.schedule(FullCheck.FIRST_PAUSE_NANOS, this::step);
-            });
+            state.checkMemory(isAwaited() ? Loop.Workers.URGENT : Loop.Workers.BACKGROUND)
+                    .whenComplete((ended, failure) -> {
+                        if (failure != null) integrity.doubt();
+                        if (failure != null || ended) replica.readLocal(() -> decide(integrity), this::step);
+                        else
+                            loop.schedule(FullCheck.FIRST_PAUSE_NANOS, this::step);
+                    });
         }
 
         private void decide(Integrity integrity) {
