@@ -247,9 +247,18 @@ public sealed interface Query {
     @Tag(90)
     record Doubts() implements Query {}
 
-    /** The claims of another shard's doubt that this one's results imply, up to a time. */
+    /**
+     * The claims of another shard's doubt that this one's results imply, up to a time.
+     *
+     * @param skipsOld lets the store pass over files from before the doubt. The claims are the same, in other pages
+     */
     @Tag(91)
-    record ImpliedClaims(Doubt doubt, long until, byte[] cursor) implements Query {}
+    record ImpliedClaims(Doubt doubt, long until, byte[] cursor,
+            @Since(value = 8, ignorable = true) @Nullable Boolean skipsOld) implements Query {
+        public ImpliedClaims(Doubt doubt, long until, byte[] cursor) {
+            this(doubt, until, cursor, null);
+        }
+    }
 
     /**
      * Which deeds of another shard's {@link Tail} have a key with a result here too. It is answered by a {@link Reply.Rivalled}.

@@ -7,6 +7,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,12 @@ public final class MemoryStore implements Store {
         for (Map.Entry<byte[], Row> row : rows(table).tailMap(from, true).entrySet()) {
             if (live(table, row.getValue()) && !visitor.visit(row.getKey(), row.getValue().value)) return;
         }
+    }
+
+    @Override
+    public void scanSince(Table table, byte[] from, long micros, RowVisitor visitor) {
+        scan(table, from, (key, value) -> Objects.requireNonNull(rows(table).get(key)).putMicros <= micros
+                || visitor.visit(key, value));
     }
 
     @Override

@@ -49,6 +49,11 @@ public interface StoreReader {
     /** Visits the rows whose key is at least {@code from}, in unsigned byte order, until the visitor stops. */
     void scan(Table table, byte[] from, RowVisitor visitor);
 
+    /** The same, but it may pass over any row that was last put while the ledger's time was not after a given one. */
+    default void scanSince(Table table, byte[] from, long micros, RowVisitor visitor) {
+        scan(table, from, visitor);
+    }
+
     /** Visits every value of a table, in any order, which may be much quicker than a scan. */
     default void forEachValue(Table table, Consumer<Slice> visitor) {
         Slice slice = new Slice();

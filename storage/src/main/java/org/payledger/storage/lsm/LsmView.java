@@ -72,8 +72,13 @@ final class LsmView implements StoreReader {
 
     @Override
     public void scan(Table table, byte[] from, RowVisitor visitor) {
+        scanSince(table, from, Long.MIN_VALUE, visitor);
+    }
+
+    @Override
+    public void scanSince(Table table, byte[] from, long micros, RowVisitor visitor) {
         requireOpen();
-        trees[table.ordinal()].scan(from, visitor);
+        trees[table.ordinal()].scan(from, micros, visitor);
     }
 
     @Override

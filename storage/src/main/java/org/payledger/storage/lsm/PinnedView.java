@@ -87,9 +87,14 @@ final class PinnedView implements StoreView, Integrity.MemoryCheck {
 
     @Override
     public void scan(Table table, byte[] from, RowVisitor visitor) {
+        scanSince(table, from, Long.MIN_VALUE, visitor);
+    }
+
+    @Override
+    public void scanSince(Table table, byte[] from, long micros, RowVisitor visitor) {
         enter();
         try {
-            view.scan(table, from, (key, value) -> {
+            view.scanSince(table, from, micros, (key, value) -> {
                 requireOpen(state.get());
                 return visitor.visit(key, value);
             });

@@ -174,6 +174,23 @@ class LsmModelTest {
         }
     }
 
+    @Example
+    void aScanSinceATimePassesOverTheFilesFromBeforeIt() {
+        SimulatedStore node = new SimulatedStore(1, 1 << 22);
+        try (LsmStore store = node.open("store")) {
+            for (int time = 1; time <= 4; time++) {
+                store.advance(10L * time, 0, Long.MAX_VALUE);
+                store.put(Table.CLAIMS, key(time), key(time));
+                if (time < 4) node.await(store.export(node.path("at" + time)));
+            }
+            List<byte[]> seen = new ArrayList<>();
+            try (StoreView view = store.view()) {
+                view.scanSince(Table.CLAIMS, key(0), 19, (key, _) -> seen.add(key));
+            }
+            assertThat(seen).containsExactly(key(2), key(3), key(4));
+        }
+    }
+
     private static byte[] key(int row) {
         return ByteBuffer.allocate(Integer.BYTES).putInt(row).array();
     }

@@ -39,6 +39,8 @@ public final class Reclaimer {
      */
     private record Scope(Doubt open, Doubt wide, MoveHistory moves, long password, boolean isOld) {}
 
+    private static final int MOST_DOUBLINGS = 30;
+
     private final Gateway gateway;
     private final Calls calls;
     private final int shard;
@@ -107,6 +109,9 @@ public final class Reclaimer {
         private final Map<Integer, byte[]> cursors = new HashMap<>();
         private final BitSet searched = new BitSet();
         private final KeptTails tails = new KeptTails(gateway, shard);
+        /** A page that skips old claims may take too long. So each that fails is followed by ever more that do not. */
+        private long plainPages;
+        private int failures;
 
         Search(Scope scope) {
             this.scope = scope;
@@ -202,7 +207,12 @@ public final class Reclaimer {
         }
 
         private CompletableFuture<Optional<byte[]>> page(int other, long until, byte[] cursor) {
-            return calls.read(other, new Query.ImpliedClaims(scope.wide, until, cursor)).thenCompose(reply -> {
+            boolean skipsOld = plainPages == 0;
+            if (!skipsOld) plainPages--;
+            var query = new Query.ImpliedClaims(scope.wide, until, cursor, skipsOld ? true : null);
+            return calls.read(other, query).whenComplete((_, failure) -> {
+                if (failure != null && skipsOld) plainPages = 1L << Math.min(failures++, MOST_DOUBLINGS);
+            }).thenCompose(reply -> {
                 Reply.Parcels page = (Reply.Parcels) reply;
                 CompletableFuture<Reply> delivered = page.parcels().isEmpty()
                         ? completedFuture(Reply.OK)

@@ -26,6 +26,7 @@ import org.payledger.ledger.shard.state.RuleVersion;
  */
 public final class AccountRecovery {
     private static final int ROWS_PER_PAGE = 500;
+    private static final int PASSED_PER_PAGE = 50_000;
     /** The home of an account whose creation was lost. Its entries are older, so it must be in every snapshot. */
     private static final Home BARE_HOME = new Home(0, 0, 0, Exact.ZERO, Exact.ZERO);
 
@@ -85,7 +86,7 @@ public final class AccountRecovery {
     }
 
     public Reply ties(int other, byte[] cursor) {
-        Rows.Page<AccountRow> page = book.rows.page(cursor, _ -> true, ROWS_PER_PAGE);
+        Rows.Page<AccountRow> page = mayHaveTies(cursor);
         List<Reply.Ties.Tie> ties = new ArrayList<>();
         for (Rows.Row<AccountRow> row : page.rows()) {
             String id = RowKeys.accountOf(row.key());
@@ -100,6 +101,24 @@ public final class AccountRecovery {
             }
         }
         return new Reply.Ties(ties, page.next());
+    }
+
+    /** Most accounts are plain homes, with no part elsewhere. Those are passed over without being decoded. */
+    private Rows.Page<AccountRow> mayHaveTies(byte[] cursor) {
+        List<Rows.Row<AccountRow>> rows = new ArrayList<>();
+        byte[][] next = {RowKeys.FIRST};
+        int[] passed = {0};
+        book.rows.store().scan(book.rows.table(), cursor, (key, value) -> {
+            if (rows.size() == ROWS_PER_PAGE || passed[0] == PASSED_PER_PAGE) {
+                next[0] = key;
+                return false;
+            }
+            if (ShortAccountRow.isOfHome(value) && ownedSlots.owns(RowKeys.slotOf(key))) passed[0]++;
+            else
+                rows.add(new Rows.Row<>(key, book.rows.codec().decode(value)));
+            return true;
+        });
+        return new Rows.Page<>(rows, next[0]);
     }
 
     public Reply remind(Command.Remind command) {

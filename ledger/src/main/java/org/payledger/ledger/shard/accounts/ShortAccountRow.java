@@ -20,6 +20,12 @@ public final class ShortAccountRow implements ShortForm.Reader {
     /** How far the last position is shifted in its eight bytes. */
     public static final int POSITION_SHIFT = 2 * Byte.SIZE;
 
+    /** Whether a stored row has this form, and is a home's. Such a home has no links. */
+    static boolean isOfHome(byte[] row) {
+        return row.length > Long.BYTES && row[0] == MARK
+                && (new Decoder(row, row.length - Long.BYTES, Long.BYTES).readFixed() & 0xFF) == 0;
+    }
+
     @Override
     public @Nullable AccountRow read(Decoder in) {
         if (!in.skipIf(MARK)) return null;

@@ -32,10 +32,12 @@ import org.payledger.ledger.shard.payments.Payments;
 import org.payledger.ledger.shard.state.OwnedSlots;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.shard.state.Rows;
+import org.payledger.ledger.store.Table;
 
 /** Rebuilds from this shard's results the claims that led to them, for a shard that may have lost those. */
 public final class ImpliedClaims {
     private static final int RESULTS_PER_PAGE = 1000;
+    private static final long RECORDS_PER_PAGE = 1 << 20;
 
     private final OwnedSlots ownedSlots;
     private final Journal journal;
@@ -116,9 +118,12 @@ public final class ImpliedClaims {
         }
         List<Parcel> claims = new ArrayList<>();
         if (first == SlotMap.SLOTS) return new Reply.Parcels(claims, RowKeys.FIRST);
-        int end = doubt.slots().endOfRange(first);
-        Rows.Page<ClaimRow> page = keys.claims.page(first == slot ? query.cursor() : RowKeys.slot(first),
-                key -> RowKeys.slotOf(key) < end, RESULTS_PER_PAGE);
+        boolean skipsOld = Boolean.TRUE.equals(query.skipsOld());
+        int end = Math.min(doubt.slots().endOfRange(first), first + (skipsOld ? slotsPerPage() : SlotMap.SLOTS));
+        byte[] from = first == slot ? query.cursor() : RowKeys.slot(first);
+        Rows.Page<ClaimRow> page = skipsOld
+                ? claimsAfter(after, from, end)
+                : keys.claims.page(from, key -> RowKeys.slotOf(key) < end, RESULTS_PER_PAGE);
         for (Rows.Row<ClaimRow> row : page.rows()) {
             Claim claim = row.value().claim();
             KeyHash key = RowKeys.keyOf(row.key());
@@ -129,6 +134,26 @@ public final class ImpliedClaims {
             }
         }
         return new Reply.Parcels(claims, page.next().length > 0 ? page.next() : RowKeys.slot(end));
+    }
+
+    /** A claim that is its own result was put at its own time. Only such rows count, since replicas pass over different ones of the rest. */
+    private Rows.Page<ClaimRow> claimsAfter(long after, byte[] from, int endSlot) {
+        List<Rows.Row<ClaimRow>> rows = new ArrayList<>();
+        byte[][] next = {RowKeys.FIRST};
+        keys.claims.store().scanSince(Table.CLAIMS, from, after, (key, value) -> {
+            if (RowKeys.slotOf(key) >= endSlot) return false;
+            ClaimRow row = ClaimRow.CODEC.decode(value);
+            if (row.position() == 0 || row.claim().time() <= after) return true;
+            if (rows.size() < RESULTS_PER_PAGE) return rows.add(new Rows.Row<>(key, row));
+            next[0] = key;
+            return false;
+        });
+        return new Rows.Page<>(rows, next[0]);
+    }
+
+    /** Bounds a page's work even if the store can pass over nothing. */
+    private int slotsPerPage() {
+        return Math.clamp(SlotMap.SLOTS * RECORDS_PER_PAGE / (journal.lastPosition() + 1), 1, SlotMap.SLOTS);
     }
 
     /** A result does not keep a slot that was this shard's. Its claim is then among this shard's rows, even if the slot has left. */

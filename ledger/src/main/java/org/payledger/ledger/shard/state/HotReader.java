@@ -92,6 +92,13 @@ public class HotReader implements StoreReader {
     }
 
     @Override
+    public final void scanSince(Table table, byte[] from, long micros, RowVisitor visitor) {
+        if (table.isByPosition()) scan(table, from, visitor);
+        else
+            rows.scanSince(table, from, micros, visitor);
+    }
+
+    @Override
     public final byte[] read(long position) {
         if (position > catalogue.floor() || position < 1) return rows.read(position);
         byte[] thawed = rows.get(Table.THAWED, RowKeys.position(position));

@@ -46,6 +46,13 @@ public final class Overlay implements Store {
     }
 
     @Override
+    public void scanSince(Table table, byte[] from, long micros, RowVisitor visitor) {
+        if (rows(table).isEmpty()) view.scanSince(table, from, micros, visitor);
+        else
+            scan(table, from, visitor);
+    }
+
+    @Override
     public long journalWork() {
         return view.journalWork();
     }

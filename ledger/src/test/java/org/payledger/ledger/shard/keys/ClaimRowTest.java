@@ -86,6 +86,18 @@ final class ClaimRowTest {
         assertThat(implied(new Doubt(2, 1, 0, slots, null))).isEmpty();
     }
 
+    @Test
+    void aSearchFindsEveryLaterClaimInHoweverManyPages() {
+        write(new Command.Create(new AccountDefinition("bob", AccountKind.CUSTOMER, "USD", 100_000, 0), List.of()));
+        long after = 0;
+        for (int i = 0; i < 3_000; i++) {
+            write(new Command.ClaimKey(new KeyHash(i * 37 % SlotMap.SLOTS, new Digest(i + 2, 0)), FINGERPRINT, 0,
+                    new Order.Payment("bob", "shop", 10, 1, "USD", Metadata.NONE)));
+            if (i == 499) after = shard.clock();
+        }
+        assertThat(implied(new Doubt(0, 1, after, SlotMap.even(1), null))).hasSize(2_500);
+    }
+
     private void assertStepTwoIsAReplay() {
         var stored = new Recorded(0, paid.position(), Transaction.CODEC.decode(store.read(paid.position())));
         assertThat(paid.recorded(0, KEY.prefix(), PAYMENT)).usingRecursiveComparison()
@@ -102,11 +114,17 @@ final class ClaimRowTest {
     }
 
     private List<Parcel> implied(Doubt doubt) {
+        List<Parcel> claims = implied(doubt, false);
+        assertThat(implied(doubt, true)).isEqualTo(claims);
+        return claims;
+    }
+
+    private List<Parcel> implied(Doubt doubt, boolean skipsOld) {
         List<Parcel> claims = new ArrayList<>();
         byte[] cursor = {};
         do {
             Reply.Parcels page = (Reply.Parcels) only(
-                    shard.read(frame(Frames.QUERIES, new Query.ImpliedClaims(doubt, nowMicros, cursor))));
+                    shard.read(frame(Frames.QUERIES, new Query.ImpliedClaims(doubt, nowMicros, cursor, skipsOld))));
             claims.addAll(page.parcels());
             cursor = page.cursor();
         } while (cursor.length > 0);
