@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.store.Integrity;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.StoreReader;
 

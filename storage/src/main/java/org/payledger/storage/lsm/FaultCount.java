@@ -1,7 +1,7 @@
 package org.payledger.storage.lsm;
 
 import java.util.concurrent.atomic.AtomicLong;
-import org.payledger.storage.Integrity;
+import org.payledger.ledger.store.Integrity;
 
 /** The {@link Integrity} of one {@link Forest}. */
 final class FaultCount implements Integrity {

@@ -59,7 +59,7 @@ record Manifest(long logIndex, long lastPosition, List<byte[]> journalTail, List
     }
 
     /**
-     * Ends the name of a manifest that carries a {@linkplain org.payledger.storage.Integrity proof}. So the proof goes wherever the
+     * Ends the name of a manifest that carries a {@linkplain org.payledger.ledger.store.Integrity proof}. So the proof goes wherever the
      * checkpoint does, earlier releases overlook it, and it does not hold for any other contents.
      */
     String provedSuffix() {

@@ -3,10 +3,10 @@ package org.payledger.storage.lsm;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.store.Integrity;
 import org.payledger.ledger.store.Keys;
 import org.payledger.ledger.store.Slice;
 import org.payledger.ledger.store.Table;
-import org.payledger.storage.Integrity;
 import org.payledger.storage.StoreView;
 import org.payledger.storage.ViewTakenBack;
 

@@ -10,12 +10,12 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.StateMachine;
 import org.payledger.ledger.shard.Shard;
+import org.payledger.ledger.store.Integrity;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.runtime.Loop;
 import org.payledger.storage.DamagedStore;
 import org.payledger.storage.DurableStore;
-import org.payledger.storage.Integrity;
 import org.payledger.storage.Storage;
 import org.payledger.storage.StoreView;
 import org.payledger.storage.ViewTakenBack;
@@ -114,10 +114,19 @@ public final class ShardState {
         });
     }
 
+    public Integrity integrity() {
+        return get().store().integrity();
+    }
+
+    public @Nullable Integrity integrityIfOpen() {
+        Open current = open;
+        return current == null ? null : current.store().integrity();
+    }
+
     /** See {@link Integrity}. Any thread may ask. */
     public boolean isProved() {
-        Open current = open;
-        return current != null && current.store().integrity().isProved();
+        Integrity integrity = integrityIfOpen();
+        return integrity != null && integrity.isProved();
     }
 
     /** Completes with false if the store took its memory back before the check had ended. */

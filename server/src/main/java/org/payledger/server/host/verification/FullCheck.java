@@ -7,10 +7,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Replica;
+import org.payledger.ledger.store.Integrity;
 import org.payledger.runtime.Loop;
 import org.payledger.server.host.log.ShardState;
 import org.payledger.server.host.log.WrongRows;
-import org.payledger.storage.Integrity;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -63,7 +63,7 @@ final class FullCheck {
         this.checks = checks;
         this.owner = owner;
         this.found = found;
-        integrity = state.get().store().integrity();
+        integrity = state.integrity();
         faults = integrity.faults();
         beganNanos = loop.nanoTime();
     }
@@ -92,7 +92,7 @@ final class FullCheck {
     }
 
     private void read() {
-        if (!integrity.equals(state.get().store().integrity())) cancel();
+        if (!integrity.equals(state.integrity())) cancel();
         if (whole.isDone()) return;
         if (check == null) check = checks.begin(state.get().shard().slots(), found);
         long stepBegan = loop.nanoTime();

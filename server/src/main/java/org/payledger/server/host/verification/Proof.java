@@ -9,11 +9,11 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Replica;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.store.Integrity;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.runtime.Loop;
 import org.payledger.server.host.log.ShardState;
 import org.payledger.server.host.log.WrongRows;
-import org.payledger.storage.Integrity;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -112,7 +112,7 @@ public final class Proof implements ReplyVerifier.Fallback, FullCheck.Owner {
             loop.execute(replica::checkpoint);
             if (!wasProved) {
                 LOG.warn("The rows of shard {} are in doubt, so all will be checked against its journal", shard);
-                beginAgain();
+                beginAgain(state.integrity());
             }
         }
         if (wasProved || !wrongRows.isEmpty()) return;
@@ -124,15 +124,15 @@ public final class Proof implements ReplyVerifier.Fallback, FullCheck.Owner {
 
     /** Says that there is evidence against the rows, such as a finding. A replica that nobody confirms checks them again. */
     public void doubt() {
-        ShardState.Open open = state.ifOpen();
-        if (open == null) return;
-        open.store().integrity().doubt();
-        beginAgain();
+        Integrity integrity = state.integrityIfOpen();
+        if (integrity == null) return;
+        integrity.doubt();
+        beginAgain(integrity);
     }
 
-    private void beginAgain() {
+    private void beginAgain(Integrity integrity) {
         Wait wait = latest;
-        if (wait != null && wait.isOverBefore(state.get().store().integrity().faults())) latest = null;
+        if (wait != null && wait.isOverBefore(integrity.faults())) latest = null;
         if (!isConfirmed() || replica.status().members().size() == 1) await();
     }
 
@@ -251,7 +251,7 @@ public final class Proof implements ReplyVerifier.Fallback, FullCheck.Owner {
         }
 
         private void checkMemory() {
-            Integrity integrity = state.get().store().integrity();
+            Integrity integrity = state.integrity();
             state.checkMemory(isAwaited() ? Loop.Workers.URGENT : Loop.Workers.BACKGROUND)
                     .whenComplete((ended, failure) -> {
                         if (failure != null) integrity.doubt();
@@ -262,7 +262,7 @@ public final class Proof implements ReplyVerifier.Fallback, FullCheck.Owner {
         }
 
         private void decide(Integrity integrity) {
-            if (!equals(latest) || !integrity.equals(state.get().store().integrity())) {
+            if (!equals(latest) || !integrity.equals(state.integrity())) {
                 loop.execute(this::step);
                 return;
             }

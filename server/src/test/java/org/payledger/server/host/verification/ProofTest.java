@@ -15,12 +15,12 @@ import org.payledger.consensus.Replica;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.shard.Shard;
+import org.payledger.ledger.store.Integrity;
 import org.payledger.ledger.store.Table;
 import org.payledger.runtime.Loop;
 import org.payledger.server.host.log.ShardState;
 import org.payledger.server.host.log.WrongRows;
 import org.payledger.simulator.Simulation;
-import org.payledger.storage.Integrity;
 import org.payledger.storage.Storage;
 
 final class ProofTest {

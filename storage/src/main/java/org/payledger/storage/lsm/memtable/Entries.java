@@ -214,7 +214,7 @@ public final class Entries {
     }
 
     /** The address of the first row after an address, or {@link #NONE}, among the entries up to a last one. */
-    private int rowAfter(int previous, int lastAddress) {
+    int rowAfter(int previous, int lastAddress) {
         for (int address = previous; address < lastAddress;) {
             address = address == NONE ? FIRST_ADDRESS : after(address);
             if (Memory.getLong(place(address)) == 0) address = (address | OFFSET_MASK) + 1;

@@ -1,6 +1,7 @@
 package org.payledger.storage.lsm.memtable;
 
 import java.lang.invoke.VarHandle;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.store.RowHash;
@@ -154,14 +155,27 @@ public final class Memtable extends Counted {
      * The sum of its rows at a mark, each as a look-up finds it.
      *
      * @param lastAddress that of its entries at the mark
-     * @param eachRow may throw to end it
+     * @param eachWindow may throw to end it
      */
-    public long addUp(int lastAddress, long mark, Probe probe, Runnable eachRow) {
-        Cursor rows = entries.inPlace(lastAddress, mark, true);
+    public long addUp(int lastAddress, long mark, Probe.Placing placing, Runnable eachWindow) {
+        Probe[] probes = new Probe[Prefetch.ROWS];
+        Row[] rows = new Row[Prefetch.ROWS];
+        Arrays.setAll(probes, _ -> new Probe(placing));
+        Arrays.setAll(rows, _ -> new Row());
+        long[] slots = new long[Prefetch.ROWS];
         long total = 0;
-        for (Row row = rows.next(); row != null; row = rows.next()) {
-            eachRow.run();
-            if (find(probe.set(row.key, 0, row.keyLength), mark, row)) total += row.term();
+        int address = Entries.NONE;
+        for (int count = Prefetch.ROWS; count == Prefetch.ROWS;) {
+            eachWindow.run();
+            for (count = 0; count < Prefetch.ROWS
+                    && (address = entries.rowAfter(address, lastAddress)) != Entries.NONE; count++) {
+                entries.readKey(address, rows[count]);
+                slots[count] = index.firstSlot(probes[count].set(rows[count].key, 0, rows[count].keyLength).tag);
+            }
+            Memory.prefetch(slots, count);
+            for (int i = 0; i < count; i++) {
+                if (find(probes[i], mark, rows[i])) total += rows[i].term();
+            }
         }
         return total;
     }

@@ -1,7 +1,7 @@
-package org.payledger.storage;
+package org.payledger.ledger.store;
 
 /**
- * Whether a store's tables hold exactly what was {@linkplain org.payledger.ledger.store.Store#write written} to them. Each memtable
+ * Whether a store's tables hold exactly what was {@linkplain Store#write written} to them. Each memtable
  * keeps the sum of its writes' hashes, and each new run is read back and compared with the sum of what went into it. So a row is
  * checked once for each file that it enters, and only the memtables are ever left to check. The journal has its own chain of hashes.
  *
@@ -21,7 +21,7 @@ public interface Integrity {
 
     /** Compares the memtables with their sums, as they were when it was made. Like a view, it pins memory until it is closed. */
     interface MemoryCheck extends AutoCloseable {
-        /** Counts a fault for each difference that is new. It may take a second, and may throw {@link ViewTakenBack}. */
+        /** Counts a fault for each difference that is new. It may take a second, and throws if the store takes its memory back. */
         void run();
 
         @Override
