@@ -26,6 +26,7 @@ import org.payledger.consensus.ReplicaStatus;
 import org.payledger.consensus.StateMachine;
 import org.payledger.ledger.gateway.calls.Futures;
 import org.payledger.ledger.gateway.calls.ShardPort.Access;
+import org.payledger.ledger.model.Act;
 import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
@@ -55,6 +56,7 @@ class ShardHostTest {
     private final Storage storage = Storage.create(16 << 20);
     private final ShardState state;
     private final ShardHost host;
+    private int clusterVersion = RuleVersion.LATEST.number();
     private int logged;
     private int jobs;
 
@@ -63,7 +65,7 @@ class ShardHostTest {
                 store -> new Shard(0, LedgerRules.defaults(1), SlotMap.even(1), store));
         state.restore(null);
         host = new ShardHost(0, loop, false, state, (_, _, _, _) -> Optional.of(new EntryClock.EntryDate(1, 0)),
-                RuleVersion.LATEST::number,
+                () -> clusterVersion,
                 new SimpleMeterRegistry().summary("entries"), new NoPeers(),
                 _ -> fail("no order was given"), (_, _) -> _ -> true,
                 LoneLeader::new);
@@ -80,6 +82,17 @@ class ShardHostTest {
         assertThat(submit(Access.FINISH, withUnknownTag(tick))).isInstanceOf(Caller.Refusal.class);
         assertThat(logged).isZero();
         assertThat(submit(Access.FINISH, tick)).isInstanceOf(Reply.Status.class);
+    }
+
+    /** A sender that is told this tries again by itself, so its callers see nothing of an upgrade being finalized. */
+    @Test
+    void aLeaderThatHasYetToHearOfAFramesVersionAnswersAsIfItDidNotLead() {
+        byte[] early = frame(Frames.COMMANDS, new Command.Log(Act.by(1, "backup.take", "now")));
+        clusterVersion = 7;
+        assertThat(submit(Access.FINISH, early)).isEqualTo(Caller.Refusal.NOT_LEADER);
+        assertThat(logged).isZero();
+        clusterVersion = 8;
+        assertThat(submit(Access.FINISH, early)).isEqualTo(Reply.OK);
     }
 
     /** A row that cannot be decoded stands for any mistake in the rules. */

@@ -178,7 +178,7 @@ class VerifyTest {
             HexFormat hex = HexFormat.of();
             String honest = hex.formatHex(Header.read(store).chain());
             String forged = hex.formatHex(run.digest());
-            Map<byte[], String> headers = new IdentityHashMap<>();
+            IdentityHashMap<byte[], String> headers = new IdentityHashMap<>();
             store.scan(Table.REGISTERS, new byte[0], (key, value) -> {
                 if (hex.formatHex(value).contains(honest)) headers.put(key, hex.formatHex(value));
                 return true;
