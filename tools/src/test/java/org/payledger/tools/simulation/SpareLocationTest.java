@@ -114,7 +114,7 @@ final class SpareLocationTest {
                 node.background());
         archive.cluster.demand("the trial of the location", change::isDone);
         // A refusal is thrown here, and not on a node.
-        change.join().apply(archive.cluster.map());
+        assertThat(change.join().apply(archive.cluster.map()).archive()).isNotNull();
         archive.script.change(0, change.join());
     }
 
