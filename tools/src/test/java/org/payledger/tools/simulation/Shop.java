@@ -54,10 +54,12 @@ final class Shop {
         trouble = random.nextDouble(0.6);
         List<URI> urls = ledger.nodes().stream().limit(random.nextInt(1, 4))
                 .map(node -> URI.create("http://node.invalid/" + node)).toList();
+        // A client that gives up sooner than a payment can cross the regions would never be answered.
+        int far = ledger.isStretched() ? 2 : 0;
         client = SimulatedSurroundings.build(
                 LedgerClient.builder(urls, "key").connections(random.nextInt(1, 4))
-                        .attemptTimeout(Duration.ofMillis(50L << random.nextInt(4)))
-                        .timeout(Duration.ofMillis(100L << random.nextInt(5))),
+                        .attemptTimeout(Duration.ofMillis(50L << (random.nextInt(4) + far)))
+                        .timeout(Duration.ofMillis(100L << (random.nextInt(5) + far))),
                 ledger.scheduler(), this::serve);
     }
 
