@@ -28,6 +28,7 @@
     <module>node</module>
     <module>clients/java</module>
     <module>commands</module>
+    <module>importer</module>
     <module>chaos</module>
     <module>tools</module>
   </modules>
@@ -160,6 +161,11 @@
       <dependency>
         <groupId>org.payledger</groupId>
         <artifactId>payledger-commands</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.payledger</groupId>
+        <artifactId>payledger-importer</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

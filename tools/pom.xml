@@ -12,6 +12,10 @@
   <dependencies>
     <dependency>
       <groupId>org.payledger</groupId>
+      <artifactId>payledger-importer</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.payledger</groupId>
       <artifactId>payledger-chaos</artifactId>
     </dependency>
     <dependency>

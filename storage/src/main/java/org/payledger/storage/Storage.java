@@ -1,5 +1,6 @@
 package org.payledger.storage;
 
+import java.util.concurrent.Executor;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -43,6 +44,12 @@ public interface Storage {
 
     /** Opens a store for a program that has no loop. Each call does the slow work that it causes before it returns. */
     DurableStore open(Path directory);
+
+    /**
+     * The same for a program that leaves the slow work to other threads, which never rest. Checkpoints finish on those, and they run
+     * the tasks that wake the owner.
+     */
+    DurableStore openWithWorkers(Path directory, Executor workers);
 
     /**
      * Reads all of one file in a checkpoint's directory. This call blocks.

@@ -1,5 +1,6 @@
 package org.payledger.tools;
 
+import org.payledger.tools.importer.MoveInCommand;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -57,7 +58,7 @@ public final class Main {
             PaymentsCommand.class, ExceptionsCommand.class, SnapshotCommand.class, TrialBalanceCommand.class,
             ExportCommand.class,
             VerifyCommand.class, HeadsCommand.class, AdminLogCommand.class, BackupCommand.class, RestoreCommand.class,
-            KeysCommand.class, BenchCommand.class,
+            MoveInCommand.class, KeysCommand.class, BenchCommand.class,
             ChaosCommand.class, HelpCommand.class, ReconcileCommand.class, ProcessorCommand.class);
 
     private Main() {}

@@ -18,13 +18,27 @@ public final class AllAtOnce {
 
     /** The results in the shards' order, or the first shard's failure that there is. */
     public static <T> List<T> run(List<Integer> shards, Executor executor, Task<T> task) throws IOException {
-        List<CompletableFuture<T>> started = shards.stream().map(shard -> CompletableFuture.supplyAsync(() -> {
+        return resultsOf(start(shards, executor, task));
+    }
+
+    /** The same, but even after a failure it returns only once all the work has ended, so that its caller may begin it again. */
+    public static <T> List<T> runToTheEnd(List<Integer> shards, Executor executor, Task<T> task) throws IOException {
+        List<CompletableFuture<T>> started = start(shards, executor, task);
+        started.forEach(each -> each.handle((_, _) -> true).join());
+        return resultsOf(started);
+    }
+
+    private static <T> List<CompletableFuture<T>> start(List<Integer> shards, Executor executor, Task<T> task) {
+        return shards.stream().map(shard -> CompletableFuture.supplyAsync(() -> {
             try {
                 return task.run(shard);
             } catch (IOException e) {
                 throw new CompletionException(e);
             }
         }, executor)).toList();
+    }
+
+    private static <T> List<T> resultsOf(List<CompletableFuture<T>> started) throws IOException {
         try {
             return started.stream().map(CompletableFuture::join).toList();
         } catch (CompletionException e) {

@@ -1,5 +1,8 @@
 package org.payledger.server.archive;
 
+import java.nio.file.StandardCopyOption;
+import java.util.HashSet;
+import java.util.Set;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -66,6 +69,39 @@ public record SharedFiles(ObjectStore store, String folder) {
             copied.accept(checkpoint.bytesOf(name));
         }
         Disk.syncTree(directory);
+    }
+
+    /** Makes a directory that only this method writes hold a checkpoint, durably. It fetches only the files that are not there. */
+    public void update(Path directory, String manifest) throws IOException {
+        Disk.createDirectories(directory);
+        CheckpointFiles checkpoint = manifest(manifest, directory.resolve(manifest));
+        Set<String> wanted = new HashSet<>(checkpoint.names());
+        for (Path file : Disk.list(directory)) {
+            if (!wanted.remove(file.getFileName().toString()) && !file.endsWith(manifest)) Files.delete(file);
+        }
+        Path draft = directory.resolve("draft");
+        for (String name : wanted) {
+            fetch(checkpoint, name, draft);
+            Disk.sync(draft);
+            Files.move(draft, directory.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+        }
+        Disk.sync(directory.resolve(manifest));
+        Disk.sync(directory);
+    }
+
+    /** Adds those of a checkpoint's files that it lacks, each after a check, and then the manifest, whose name it returns. */
+    public String addAll(Path directory) throws IOException {
+        Path manifest = Disk.list(directory).stream().filter(file -> CheckpointFiles.isManifest(file.toString())).findAny()
+                .orElseThrow(() -> new DamagedStore(directory, "the checkpoint has no manifest"));
+        var checkpoint = new CheckpointFiles(manifest);
+        Map<String, Long> held = sizes();
+        for (String name : checkpoint.names()) {
+            if (held.getOrDefault(name, -1L) == checkpoint.bytesOf(name)) continue;
+            checkpoint.verify(name, directory.resolve(name));
+            add(directory.resolve(name));
+        }
+        add(manifest);
+        return manifest.getFileName().toString();
     }
 
     /** Adds a file under its own name. */

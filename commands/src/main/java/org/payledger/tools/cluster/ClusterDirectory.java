@@ -65,6 +65,16 @@ public record ClusterDirectory(Path root) {
         return root.resolve("cluster.json");
     }
 
+    /** The hashes of the API keys that an imported ledger starts with. Only a cluster that was written for an import has this file. */
+    public Path importKeys() {
+        return root.resolve("import-keys");
+    }
+
+    /** The cluster's map, as it was written or last changed from here. */
+    public Path mapFile() {
+        return root.resolve(OperatorsMap.FILE_NAME);
+    }
+
     public Access access() throws IOException {
         return ConfigFiles.read(accessFile(), ConfigFiles.MAPPER, Access.class);
     }
@@ -110,6 +120,17 @@ public record ClusterDirectory(Path root) {
             for (Member member : map.members()) {
                 Disk.createDirectories(files.node(member.id()).data());
                 restoration.write(files.node(member.id()).restoration());
+            }
+        });
+    }
+
+    /** The same for a cluster whose nodes wait for an import, and found their shards with what that has built. */
+    ClusterMap foundForImport(ClusterMap empty, List<Site> sites, Security security, String jvmOptions) throws IOException {
+        return create(empty, sites, security, jvmOptions, (files, map) -> {
+            Files.createFile(files.importKeys());
+            for (Member member : map.members()) {
+                Disk.createDirectories(files.node(member.id()).data());
+                Files.createFile(files.node(member.id()).awaitedImport());
             }
         });
     }

@@ -1,5 +1,6 @@
 package org.payledger.tools.cluster;
 
+import picocli.CommandLine.ExitCode;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -25,6 +26,9 @@ public final class InitCommand implements Callable<Integer> {
     @Option(names = "--dir", paramLabel = "D", description = "Where to write them. Default: .payledger")
     private Path dir = Path.of(".payledger");
 
+    @Option(names = "--import", description = "Have the nodes wait for `payledger import`, and start with the history that it builds. Needs --archive.")
+    private boolean awaitsImport;
+
     @Mixin
     private SiteOptions nodes;
 
@@ -46,9 +50,14 @@ public final class InitCommand implements Callable<Integer> {
         int shards = demand.shards(sites.size());
         ClusterMap empty = regions.applyTo(ledger.newMap(sites.size(), shards), sites);
         ledger.archive().requireChoiceFor(sites);
-        ClusterMap map = directory.found(empty, sites, nodes.security(),
-                JvmOptions.forSites(sites), null);
-        report(spec.commandLine().getOut(), directory, map, nodes.security());
+        if (awaitsImport && empty.archive() == null)
+            throw new CommandFailure("--import needs --archive, through which the nodes get the history", ExitCode.USAGE);
+        ClusterMap map = awaitsImport
+                ? directory.foundForImport(empty, sites, nodes.security(), JvmOptions.forSites(sites))
+                : directory.found(empty, sites, nodes.security(), JvmOptions.forSites(sites), null);
+        PrintWriter out = spec.commandLine().getOut();
+        report(out, directory, map, nodes.security());
+        if (awaitsImport) out.println("The nodes serve nothing until `payledger import finish`. Until then, make keys with `payledger import key`.");
         return 0;
     }
 

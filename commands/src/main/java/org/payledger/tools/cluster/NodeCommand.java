@@ -1,5 +1,6 @@
 package org.payledger.tools.cluster;
 
+import java.nio.file.Files;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.BindException;
@@ -72,7 +73,7 @@ public final class NodeCommand implements Callable<Integer> {
             if (running != null) stop(running, directory);
             LogQueue.flush();
         }, "stop"));
-        if (child) Thread.ofPlatform().name("watch-parent").daemon().start(this::watchParent);
+        if (child) Thread.ofPlatform().name("watch-parent").daemon().start(() -> watchParent(directory));
         try {
             Server node = startOnceTheDiskWorks(directory);
             running = node;
@@ -112,13 +113,18 @@ public final class NodeCommand implements Callable<Integer> {
         }
     }
 
-    private void watchParent() {
+    private void watchParent(NodeDirectory directory) {
         try {
             System.in.transferTo(OutputStream.nullOutputStream());
         } catch (IOException e) {
             LoggerFactory.getLogger(Server.class).warn("Could not read the pipe from the process that started it", e);
         }
         parentEnded.countDown();
+        // Its start would otherwise go on waiting, perhaps for ever.
+        if (Files.exists(directory.awaitedImport())) {
+            orphaned = true;
+            System.exit(AS_IF_BY_SIGTERM);
+        }
     }
 
     /** A node that has data always starts, and {@code status} says if its heap is too small. */

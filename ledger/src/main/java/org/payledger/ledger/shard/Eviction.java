@@ -1,5 +1,7 @@
 package org.payledger.ledger.shard;
 
+import org.payledger.ledger.shard.state.RuleVersion;
+import java.util.concurrent.TimeUnit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +35,8 @@ import org.payledger.ledger.store.Table;
 final class Eviction {
     /** History stays for up to one part in so many longer than it must. */
     private static final int ERAS_PER_STAY = 8;
+    /** Years of history may come due at once, as after an import, and a refund must not have to read a volume of that size. */
+    private static final long LONGEST_ERA_MICROS = TimeUnit.DAYS.toMicros(5);
     private static final int WATCHED_PER_STEP = 256;
 
     /** Where the walk over the holds, and then over the slow charges, goes on. The row is gone once it has ended. */
@@ -81,6 +85,9 @@ final class Eviction {
                 || latest - journal.timeOf(floor + 1) < stay / ERAS_PER_STAY) {
             return 0;
         }
+        // The first record is a seal, which may be long before the next. An era of only that could not end before a seal.
+        if (header.follows(RuleVersion.V0_8) && floor + 2 <= journal.lastPosition())
+            latest = Math.min(latest, journal.timeOf(floor + 2) + LONGEST_ERA_MICROS);
         long last = Math.min(Math.min(journal.lastUpTo(latest), overdue.lookedUpTo()), journal.lastPosition() - 1);
         while (last > floor && !journal.head(last + 1).isSeal)
             last--;

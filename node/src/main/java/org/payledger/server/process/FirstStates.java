@@ -19,7 +19,7 @@ import org.payledger.storage.files.Disk;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Fetches the shards that a restore has left to this node, and founds its replicas of them. A restart goes on where it stopped. */
+/** Fetches the shards that a restore or an import has left to this node, and founds its replicas of them. A restart goes on where it stopped. */
 final class FirstStates {
     private static final Logger LOG = LoggerFactory.getLogger(FirstStates.class);
 
@@ -27,6 +27,7 @@ final class FirstStates {
 
     /** @param map the cluster's first, since a node with anything left to fetch has never run */
     static void fetch(NodeDirectory directory, int node, ClusterMap map) throws IOException {
+        AwaitedImport.take(directory, node, map);
         if (Files.notExists(directory.restoration())) return;
         Restoration restoration = Restoration.read(directory.restoration());
         LOG.info("Fetching the shards {} as of {} from {}", map.shardsOn(node),

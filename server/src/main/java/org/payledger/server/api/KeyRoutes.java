@@ -59,17 +59,20 @@ final class KeyRoutes {
 
     private CompletableFuture<Response> create(Request request) {
         Fields body = request.fields("name", "role", "scopes", "secret");
+        String secret = body.has("secret") ? body.string("secret") : Secrets.newApiKey();
+        ApiKey key = keyOf(body, secret, TimeUnit.MILLISECONDS.toMicros(clock.millis()));
+        if (key.scopes() != null) request.gateway().requireVersion(Gateway.VERSION_8);
+        return keys.add(actorOf(request), key).thenApply(
+                kept -> Response.json(201, json -> write(json, kept, secret)).withHeader("Cache-Control", "no-store"));
+    }
+
+    static ApiKey keyOf(Fields body, String secret, long createdMicros) {
         String name = Syntax.text(body, "name", 1, NAME_CHARACTERS);
         String role = body.string("role");
         Permission permission = ROLES.entrySet().stream().filter(entry -> entry.getValue().equals(role)).findAny()
                 .orElseThrow(() -> body.invalid("role", "must be read-only, payments, read-write or admin")).getKey();
-        String secret = body.has("secret") ? body.string("secret") : Secrets.newApiKey();
         if (!Secrets.looksLikeApiKey(secret)) throw body.invalid("secret", "must be plk_ and 48 random hex digits");
-        ApiKey key = new ApiKey(Secrets.hash(secret), name, permission, TimeUnit.MILLISECONDS.toMicros(clock.millis()),
-                scopesIn(body, permission));
-        if (key.scopes() != null) request.gateway().requireVersion(Gateway.VERSION_8);
-        return keys.add(actorOf(request), key).thenApply(
-                kept -> Response.json(201, json -> write(json, kept, secret)).withHeader("Cache-Control", "no-store"));
+        return new ApiKey(Secrets.hash(secret), name, permission, createdMicros, scopesIn(body, permission));
     }
 
     /** A generated client sends an empty list where its caller gave none. */

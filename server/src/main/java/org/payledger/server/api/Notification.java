@@ -31,8 +31,12 @@ public record Notification(String payment, boolean byKey, Notice notice) {
 
     /** Reads the API's form. The event's id is checked and then ignored, since repeating a fact changes nothing. */
     public static Notification read(Fields body) {
+        return read(body, true);
+    }
+
+    static Notification read(Fields body, boolean needsId) {
         body.only(FIELDS);
-        Syntax.key(body, "id");
+        if (needsId || body.has("id")) Syntax.key(body, "id");
         Notice notice = notice(body, fact(body),
                 body.has("timestamp") ? Times.parse(body.string("timestamp"), "timestamp") : 0);
         boolean byKey = body.has("payment_key");

@@ -136,21 +136,22 @@ enum Orders {
                 yield new Order.Capture(orMissing(ids.parse(Ids.HOLD, id), id), amount(body, "amount", 1),
                         splits == null ? amount(body, "fee", 0) : Split.feeOf(splits), metadata(body), splits);
             }
-            case UPDATE -> {
-                body.only("status", "metadata", "reference");
-                if (id.indexOf(':') >= 0) throw Problem.invalid("a built-in account has no status to update");
-                if (!Syntax.isAccount(id)) throw Problem.invalid("the path's id " + Syntax.ACCOUNT_ID_RULE);
-                yield new Order.Update(id, switch (body.string("status")) {
-                    case "active" -> AccountStatus.ACTIVE;
-                    case "debits_blocked" -> AccountStatus.DEBITS_BLOCKED;
-                    default -> throw body.invalid("status", "must be active or debits_blocked");
-                }, metadata(body));
-            }
+            case UPDATE -> update(body.only("status", "metadata", "reference"), id);
             case VOID -> {
                 body.only();
                 yield new Order.Release(orMissing(ids.parse(Ids.HOLD, id), id));
             }
         };
+    }
+
+    static Order update(Fields body, String id) {
+        if (id.indexOf(':') >= 0) throw Problem.invalid("a built-in account has no status to update");
+        if (!Syntax.isAccount(id)) throw Problem.invalid("the path's id " + Syntax.ACCOUNT_ID_RULE);
+        return new Order.Update(id, switch (body.string("status")) {
+            case "active" -> AccountStatus.ACTIVE;
+            case "debits_blocked" -> AccountStatus.DEBITS_BLOCKED;
+            default -> throw body.invalid("status", "must be active or debits_blocked");
+        }, metadata(body));
     }
 
     private static Order sale(Fields body) {

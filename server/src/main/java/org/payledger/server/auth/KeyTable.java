@@ -24,7 +24,7 @@ public record KeyTable(List<ApiKey> created, List<String> revoked, List<String> 
         int reviewed) {
     /** The name of the register that holds the table, on shard 0. */
     public static final String REGISTER = "api_keys";
-    static final int MAX_KEYS = 1000;
+    public static final int MAX_KEYS = 1000;
     private static final int FORMAT = 2;
     private static final Codec<First> FIRST = Codec.of(First.class);
     private static final Codec<Second> SECOND = Codec.of(Second.class);

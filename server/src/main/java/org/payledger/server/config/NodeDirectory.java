@@ -105,6 +105,11 @@ public record NodeDirectory(Path root) {
         return data().resolve("restoration");
     }
 
+    /** It exists until the node has taken its shards' first states from an import. */
+    public Path awaitedImport() {
+        return data().resolve("awaited-import");
+    }
+
     /** Links to the files that are being uploaded to the archive. */
     public Path archiveUploads() {
         return data().resolve("archive-uploads");

@@ -1,5 +1,6 @@
 package org.payledger.storage.lsm;
 
+import java.util.concurrent.Executor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -134,6 +135,11 @@ public final class LsmStorage implements Storage {
     @Override
     public DurableStore open(Path directory) {
         return open(directory, Workers.INLINE, null);
+    }
+
+    @Override
+    public DurableStore openWithWorkers(Path directory, Executor workers) {
+        return open(directory, Workers.on(workers), null);
     }
 
     @Override

@@ -436,7 +436,8 @@ public final class KeyedRequests {
         return calls.shardOf(SlotMap.slotOf(payer));
     }
 
-    static @Nullable String payerOf(Order order) {
+    /** The account on whose home an order is best run, if it has one. */
+    public static @Nullable String payerOf(Order order) {
         return switch (order) {
             case Order.Payment payment -> payment.customer();
             case Order.Transfer transfer -> Accounts.isSource(transfer.from()) ? transfer.to() : transfer.from();

@@ -1,5 +1,6 @@
 package org.payledger.storage.lsm.work;
 
+import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -11,29 +12,39 @@ public interface Workers {
     long DONE = -1;
 
     /** Does everything at once in the caller's thread, and never rests. */
-    Workers INLINE = new Workers() {
-        @Override
-        public void once(Runnable work) {
-            work.run();
-        }
+    Workers INLINE = unpaced(Runnable::run, Runnable::run);
 
-        @Override
-        public void repeat(LongSupplier step, BooleanSupplier hurried) {
-            for (long rest = 0; rest != DONE;)
-                rest = step.getAsLong();
-        }
+    /** Never rests, and runs the owner's tasks on whichever thread has one. */
+    static Workers on(Executor threads) {
+        return unpaced(threads, new Chores(threads));
+    }
 
-        @Override
-        public void urgently(Runnable work, Runnable then) {
-            work.run();
-            then.run();
-        }
+    private static Workers unpaced(Executor threads, Executor chores) {
+        return new Workers() {
+            @Override
+            public void once(Runnable work) {
+                chores.execute(work);
+            }
 
-        @Override
-        public void onOwner(Runnable task) {
-            task.run();
-        }
-    };
+            @Override
+            public void repeat(LongSupplier step, BooleanSupplier hurried) {
+                threads.execute(() -> {
+                    for (long rest = 0; rest != DONE;) rest = step.getAsLong();
+                });
+            }
+
+            @Override
+            public void urgently(Runnable work, Runnable then) {
+                work.run();
+                then.run();
+            }
+
+            @Override
+            public void onOwner(Runnable task) {
+                task.run();
+            }
+        };
+    }
 
     static Workers of(Loop loop) {
         var chores = new Chores(work -> {

@@ -1,0 +1,91 @@
+package org.payledger.server.process;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+import org.payledger.consensus.Consensus;
+import org.payledger.server.archive.AllAtOnce;
+import org.payledger.server.archive.ClusterArchive;
+import org.payledger.server.archive.ImportedStates;
+import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.config.NodeDirectory;
+import org.payledger.server.objects.Location;
+import org.payledger.server.objects.ObjectStore;
+import org.payledger.storage.files.Disk;
+import org.payledger.storage.files.FileFailures;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Holds a new node back until an import has finished, and then founds its replicas with the final states. Meanwhile it copies the
+ * import's latest files, so that few are left to fetch. A restart goes on where it stopped.
+ */
+final class AwaitedImport {
+    private static final Logger LOG = LoggerFactory.getLogger(AwaitedImport.class);
+    private static final Duration POLL = Duration.ofMillis(250);
+
+    private final NodeDirectory directory;
+    private final int node;
+    private final ClusterMap map;
+    private final ImportedStates imported;
+    private ImportedStates.@Nullable States copied;
+
+    private AwaitedImport(NodeDirectory directory, int node, ClusterMap map, ObjectStore store) {
+        this.directory = directory;
+        this.node = node;
+        this.map = map;
+        imported = new ImportedStates(new ClusterArchive(store, map.cluster()));
+    }
+
+    /** @param map the cluster's first, since a node that awaits an import has never run */
+    static void take(NodeDirectory directory, int node, ClusterMap map) throws IOException {
+        if (Files.notExists(directory.awaitedImport())) return;
+        Location location = Objects.requireNonNull(map.archive()).from(directory.root());
+        LOG.info("This node serves nothing until `payledger import finish` has run. It copies the import from {}", location);
+        try (ObjectStore store = location.open(); ExecutorService threads = Executors.newCachedThreadPool()) {
+            new AwaitedImport(directory, node, map, store).await(threads);
+        } catch (InterruptedException _) {
+            throw new InterruptedIOException("interrupted while waiting for the import");
+        }
+        Disk.syncTree(directory.consensus());
+        for (int shard : map.shardsOn(node)) Disk.deleteTree(directory.archiveCopy(shard));
+        Files.delete(directory.awaitedImport());
+        Disk.sync(directory.data());
+    }
+
+    private void await(ExecutorService threads) throws InterruptedException {
+        for (String complaint = "";; Thread.sleep(POLL)) {
+            try {
+                if (step(threads)) return;
+            } catch (IOException e) {
+                String reason = FileFailures.describe(e);
+                if (!reason.equals(complaint)) LOG.warn("Could not copy the import, and will try again: {}", reason);
+                complaint = reason;
+            }
+        }
+    }
+
+    private boolean step(ExecutorService threads) throws IOException {
+        Optional<ImportedStates.States> finished = imported.finished();
+        ImportedStates.States states = (finished.isPresent() ? finished : imported.latest()).orElse(null);
+        if (states == null || (finished.isEmpty() && states.equals(copied))) return false;
+        AllAtOnce.runToTheEnd(map.shardsOn(node), threads, shard -> {
+            // A node with no log of a shard that has run has lost its disk, and must catch up as any such node does.
+            if (Consensus.hasLog(directory.consensus(), shard) || (finished.isPresent() && imported.hasRun(shard))) return false;
+            Path state = directory.archiveCopy(shard);
+            imported.filesOf(shard).update(state, states.manifests().get(shard));
+            if (finished.isPresent()) Consensus.found(directory.consensus(), shard, node, map.holdersOf(shard), state);
+            return true;
+        });
+        copied = states;
+        LOG.info(finished.isPresent() ? "The import has finished with file {}" : "The import has been copied up to file {}", states.file());
+        return finished.isPresent();
+    }
+}
