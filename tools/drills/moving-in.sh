@@ -44,7 +44,7 @@ awk -v records=$((accounts + transactions)) -v seconds="$seconds" '/VmHWM/ {
   printf "RESULT Built %d records, and checked every balance, in %.1f s: %d a second, in %d MB\n", records, seconds, records / seconds, $2 / 1024
 }' "/proc/$builder/status"
 
-await $builder grep -q "copied up to file $history\$" "prod/node-$((nodes - 1)).log"
+await $builder grep -q "copied up to file $history\"" "prod/node-$((nodes - 1)).log"
 for ((i = 1; i <= history; i++)); do rm "export/$i.jsonl"; done
 touch export/caught-up
 sleep "${TAIL_SECONDS:-20}"

@@ -4,6 +4,9 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 
+import org.payledger.ledger.shard.accounts.ImportedAccounts;
+import org.payledger.ledger.shard.accounts.AccountBook;
+import org.payledger.ledger.shard.ImportedShard;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
@@ -51,6 +54,13 @@ final class ArchitectureTest {
             noClasses().that().resideInAPackage(packages.get(i - 1)).should().dependOnClassesThat()
                     .resideInAnyPackage(packages.subList(i, packages.size()).toArray(String[]::new)).check(LEDGER);
         }
+    }
+
+    @Test
+    void onlyAnImportedShardSkipsTheCheckOfFunds() {
+        noClasses().that().doNotBelongToAnyOf(ImportedAccounts.class).should().setField(AccountBook.class, "overdrafts").check(LEDGER);
+        noClasses().that().doNotBelongToAnyOf(ImportedAccounts.class, ImportedShard.class).should().dependOnClassesThat()
+                .belongToAnyOf(ImportedAccounts.class, ImportedShard.class).check(LEDGER);
     }
 
     @Test

@@ -84,11 +84,20 @@ final class ArchitectureTest {
     }
 
     @Test
-    void onlyAHostTheAuditAndTheArchiveSeeInsideAShard() {
+    void onlyAHostTheAuditTheArchiveAndTheImporterSeeInsideAShard() {
         noClasses().that()
                 .resideOutsideOfPackages("..server.host..", "..server.audit", "..server.backup", "..server.process",
-                        "..server.archive", "..server.shipping")
+                        "..server.archive", "..server.shipping", "..tools.importer")
                 .should().dependOnClassesThat().resideInAnyPackage("..ledger.shard..", "..ledger.store").check(CODE);
+    }
+
+    /** The ledger's own test shows that nothing else in it can skip that check. */
+    @Test
+    void noNodeCanReachTheShardsThatSkipTheCheckOfFunds() {
+        noClasses().that().resideOutsideOfPackage("..tools.importer").should().dependOnClassesThat()
+                .haveNameMatching("org\\.payledger\\.ledger\\.shard\\..*Imported(Shard|Accounts).*").check(CODE);
+        noClasses().that().resideOutsideOfPackage("..tools.importer").and().doNotBelongToAnyOf(Main.class).should()
+                .dependOnClassesThat().resideInAPackage("..tools.importer").check(CODE);
     }
 
     @Test
@@ -99,6 +108,6 @@ final class ArchitectureTest {
 
     @Test
     void theRulesSeeBothModules() {
-        assertThat(CODE.stream().map(JavaClass::getSimpleName)).contains("Node", "Main");
+        assertThat(CODE.stream().map(JavaClass::getSimpleName)).contains("Node", "Main", "Importer");
     }
 }

@@ -1,5 +1,6 @@
 package org.payledger.tools.importer;
 
+import org.payledger.ledger.model.Act;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -75,7 +76,8 @@ final class LedgerBuilder implements AutoCloseable {
         shards.each(builder -> builder.shard.moveTo(time));
         balances.settle();
         if (!apiKeys.created().isEmpty()) {
-            Reply set = shards.all().getFirst().shard.apply(new Command.SetRegister(KeyTable.REGISTER, 0, apiKeys.encode()));
+            List<Act> acts = apiKeys.created().stream().map(key -> new Act(null, "api_key.create", key.id())).toList();
+            Reply set = shards.all().getFirst().shard.apply(new Command.SetRegister(KeyTable.REGISTER, 0, apiKeys.encode(), acts));
             Checks.invariant(set instanceof Reply.Value, "an imported ledger has had no API keys", set);
         }
         shards.each(builder -> builder.shard.end());

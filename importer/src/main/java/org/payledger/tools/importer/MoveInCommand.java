@@ -1,5 +1,6 @@
 package org.payledger.tools.importer;
 
+import java.util.Objects;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -40,11 +41,12 @@ public final class MoveInCommand {
     @Command(description = "Create an API key that works from the cut-over, and print its secret, which cannot be shown again.")
     void key(@Parameters(paramLabel = "NAME", description = "Who or what will hold it.") String name,
             @Option(names = "--role", required = true, paramLabel = "ROLE", description = "As for `keys create`.") String role,
+            @Option(names = "--scope", paramLabel = "SCOPE", split = ",", description = "As for `keys create`.") @Nullable List<String> scopes,
             @Option(names = "--dir", paramLabel = "D", defaultValue = DEFAULT_DIR, description = DIR) Path dir,
             @Mixin Output output) throws IOException, InterruptedException {
         String secret = Secrets.newApiKey();
         try (NewCluster cluster = NewCluster.open(dir)) {
-            ApiKey key = Bodies.apiKey(name, role, secret, NewCluster.nowMicros());
+            ApiKey key = Bodies.apiKey(name, role, Objects.requireNonNullElse(scopes, List.of()), secret, NewCluster.nowMicros());
             cluster.add(key);
             output.fields(new Created(key.id(), name, role, secret));
         } catch (Problem e) {
@@ -121,7 +123,7 @@ public final class MoveInCommand {
         }
     }
 
-    private static Commit begin(NewCluster cluster, WorkDirectory work, Location from) throws IOException {
+    static Commit begin(NewCluster cluster, WorkDirectory work, Location from) throws IOException {
         if (from.directory() != null && !Files.isDirectory(from.directory())) throw new CommandFailure(from + " is not a directory");
         Commit commit;
         if (work.commit().isPresent()) {

@@ -1,5 +1,6 @@
 package org.payledger.server.api;
 
+import java.util.List;
 import java.util.Arrays;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.Accounts;
@@ -86,8 +87,11 @@ public final class Bodies {
         return problem.code() + ": " + problem.getMessage();
     }
 
-    public static ApiKey apiKey(String name, String role, String secret, long createdMicros) {
-        return KeyRoutes.keyOf(Fields.parse(Json.bytes(json -> json.startObject().field("name", name).field("role", role).endObject())),
-                secret, createdMicros);
+    public static ApiKey apiKey(String name, String role, List<String> scopes, String secret, long createdMicros) {
+        return KeyRoutes.keyOf(Fields.parse(Json.bytes(json -> {
+            json.startObject().field("name", name).field("role", role).name("scopes").startArray();
+            scopes.forEach(json::value);
+            json.endArray().endObject();
+        })), secret, createdMicros);
     }
 }

@@ -14,6 +14,8 @@ import java.nio.file.Path;
 /** An open file or directory on a simulated disk. */
 final class DiskChannel extends FileChannel {
     private final SimulatedDisk disk;
+    /** The same for all uses of the disk, so that a program with threads of its own can run on it. */
+    private final Object lock;
     private final Path path;
     private final Inode inode;
     private final boolean syncsEachWrite;
@@ -21,6 +23,7 @@ final class DiskChannel extends FileChannel {
 
     DiskChannel(SimulatedDisk disk, Path path, Inode inode, boolean syncsEachWrite) {
         this.disk = disk;
+        lock = disk.fileSystem().provider();
         this.path = path;
         this.inode = inode;
         this.syncsEachWrite = syncsEachWrite;
@@ -28,8 +31,10 @@ final class DiskChannel extends FileChannel {
 
     @Override
     public int read(ByteBuffer into, long offset) throws IOException {
-        disk.beforeReadingBytes(file().badByte >= offset && file().badByte < offset + into.remaining());
-        return file().read(into, Math.toIntExact(offset));
+        synchronized (lock) {
+            disk.beforeReadingBytes(file().badByte >= offset && file().badByte < offset + into.remaining());
+            return file().read(into, Math.toIntExact(offset));
+        }
     }
 
     @Override
@@ -41,12 +46,14 @@ final class DiskChannel extends FileChannel {
 
     @Override
     public int write(ByteBuffer from, long offset) throws IOException {
-        int length = from.remaining();
-        disk.beforeChange(Change.WRITE, path, offset + length > size());
-        file().write(from, Math.toIntExact(offset));
-        file().changedAt = disk.nextChange();
-        if (syncsEachWrite) force(false);
-        return length;
+        synchronized (lock) {
+            int length = from.remaining();
+            disk.beforeChange(Change.WRITE, path, offset + length > size());
+            file().write(from, Math.toIntExact(offset));
+            file().changedAt = disk.nextChange();
+            if (syncsEachWrite) force(false);
+            return length;
+        }
     }
 
     @Override
@@ -66,33 +73,39 @@ final class DiskChannel extends FileChannel {
 
     @Override
     public void force(boolean metadata) throws IOException {
-        if (!isOpen()) throw new ClosedChannelException();
-        try {
-            if (!disk.beforeChange(Change.SYNC, path, false)) return;
-        } catch (IOException e) {
-            if (inode instanceof Inode.File file) file.failSync();
-            throw e;
-        }
-        switch (inode) {
-            case Inode.File file -> file.sync();
-            case Inode.Directory directory -> disk.names.sync(directory);
+        synchronized (lock) {
+            if (!isOpen()) throw new ClosedChannelException();
+            try {
+                if (!disk.beforeChange(Change.SYNC, path, false)) return;
+            } catch (IOException e) {
+                if (inode instanceof Inode.File file) file.failSync();
+                throw e;
+            }
+            switch (inode) {
+                case Inode.File file -> file.sync();
+                case Inode.Directory directory -> disk.names.sync(directory);
+            }
         }
     }
 
     @Override
     public FileChannel truncate(long size) throws IOException {
-        if (size < size()) {
-            disk.beforeChange(Change.WRITE, path, false);
-            file().resize((int) size);
-            file().changedAt = disk.nextChange();
+        synchronized (lock) {
+            if (size < size()) {
+                disk.beforeChange(Change.WRITE, path, false);
+                file().resize((int) size);
+                file().changedAt = disk.nextChange();
+            }
+            position = Math.min(position, size);
+            return this;
         }
-        position = Math.min(position, size);
-        return this;
     }
 
     @Override
     public long size() throws IOException {
-        return file().size();
+        synchronized (lock) {
+            return file().size();
+        }
     }
 
     @Override

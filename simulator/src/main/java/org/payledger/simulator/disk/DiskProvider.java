@@ -92,7 +92,7 @@ final class DiskProvider extends FileSystemProvider {
     }
 
     @Override
-    public FileChannel newFileChannel(Path path, Set<? extends OpenOption> options, FileAttribute<?>... attributes)
+    public synchronized FileChannel newFileChannel(Path path, Set<? extends OpenOption> options, FileAttribute<?>... attributes)
             throws IOException {
         boolean writes = options.contains(StandardOpenOption.WRITE) || options.contains(StandardOpenOption.APPEND);
         if (writes && (options.contains(StandardOpenOption.CREATE_NEW)
@@ -112,7 +112,7 @@ final class DiskProvider extends FileSystemProvider {
     }
 
     @Override
-    public DirectoryStream<Path> newDirectoryStream(Path path, DirectoryStream.Filter<? super Path> filter)
+    public synchronized DirectoryStream<Path> newDirectoryStream(Path path, DirectoryStream.Filter<? super Path> filter)
             throws IOException {
         List<Path> paths = new ArrayList<>();
         for (String name : directory(path).entries.keySet()) {
@@ -122,17 +122,17 @@ final class DiskProvider extends FileSystemProvider {
     }
 
     @Override
-    public void createDirectory(Path path, FileAttribute<?>... attributes) throws IOException {
+    public synchronized void createDirectory(Path path, FileAttribute<?>... attributes) throws IOException {
         add(path, new Inode.Directory());
     }
 
     @Override
-    public void createLink(Path link, Path existing) throws IOException {
+    public synchronized void createLink(Path link, Path existing) throws IOException {
         add(link, disk.get(existing));
     }
 
     @Override
-    public void delete(Path path) throws IOException {
+    public synchronized void delete(Path path) throws IOException {
         Inode inode = disk.get(path);
         requireEmpty(path, inode);
         disk.beforeChange(Change.DELETE, path, false);
@@ -141,13 +141,13 @@ final class DiskProvider extends FileSystemProvider {
     }
 
     @Override
-    public void copy(Path source, Path target, CopyOption... options) throws IOException {
+    public synchronized void copy(Path source, Path target, CopyOption... options) throws IOException {
         if (List.of(options).contains(StandardCopyOption.REPLACE_EXISTING)) deleteIfExists(target);
         Files.write(target, Files.readAllBytes(source), StandardOpenOption.CREATE_NEW);
     }
 
     @Override
-    public void move(Path source, Path target, CopyOption... options) throws IOException {
+    public synchronized void move(Path source, Path target, CopyOption... options) throws IOException {
         Inode moved = disk.get(source);
         Inode replaced = disk.find(target);
         if (moved.equals(replaced)) return;
@@ -158,22 +158,22 @@ final class DiskProvider extends FileSystemProvider {
     }
 
     @Override
-    public boolean isSameFile(Path one, Path other) throws IOException {
+    public synchronized boolean isSameFile(Path one, Path other) throws IOException {
         return disk.get(one).equals(disk.get(other));
     }
 
     @Override
-    public void checkAccess(Path path, AccessMode... modes) throws IOException {
+    public synchronized void checkAccess(Path path, AccessMode... modes) throws IOException {
         disk.get(path);
     }
 
     @Override
-    public boolean exists(Path path, LinkOption... options) {
+    public synchronized boolean exists(Path path, LinkOption... options) {
         return disk.find(path) != null;
     }
 
     @Override
-    public <A extends BasicFileAttributes> A readAttributes(Path path, Class<A> type, LinkOption... options)
+    public synchronized <A extends BasicFileAttributes> A readAttributes(Path path, Class<A> type, LinkOption... options)
             throws IOException {
         if (!type.equals(BasicFileAttributes.class)) throw new UnsupportedOperationException(type.getName());
         return type.cast(new Attributes(disk.get(path)));
@@ -216,7 +216,7 @@ final class DiskProvider extends FileSystemProvider {
     }
 
     @Override
-    public Map<String, Object> readAttributes(Path path, String attributes, LinkOption... options)
+    public synchronized Map<String, Object> readAttributes(Path path, String attributes, LinkOption... options)
             throws IOException {
         if (!attributes.equals("unix:ino,ctime") || !(disk.get(path) instanceof Inode.File file)) {
             throw new UnsupportedOperationException(attributes);

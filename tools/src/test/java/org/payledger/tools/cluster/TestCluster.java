@@ -58,19 +58,30 @@ public record TestCluster(LocalCluster nodes) implements AutoCloseable {
         return start(dir, "-Xms256m\n-Xmx256m\n-XX:NewRatio=4\n-XX:ActiveProcessorCount=1\n");
     }
 
+    /** Starts a cluster whose nodes may wait for an import, with more lines for their {@code jvm.options}. */
+    public static TestCluster startWithoutWaiting(Path dir, String options) throws IOException {
+        LocalCluster cluster = withOptions(dir, options);
+        for (int node : cluster.nodes()) cluster.start(node);
+        return new TestCluster(cluster);
+    }
+
     private static TestCluster start(Path dir, String options) throws IOException, InterruptedException {
-        var directory = new ClusterDirectory(dir);
-        for (int node : directory.nodes()) {
-            Files.writeString(directory.node(node).jvmOptions(),
-                    JvmOptions.forSharedMachine(16) + QUICK_START + options);
-        }
-        var cluster = new LocalCluster(dir);
+        LocalCluster cluster = withOptions(dir, options);
         try {
             return new TestCluster(cluster.startAll());
         } catch (RuntimeException e) {
             cluster.close();
             throw e;
         }
+    }
+
+    private static LocalCluster withOptions(Path dir, String options) throws IOException {
+        var directory = new ClusterDirectory(dir);
+        for (int node : directory.nodes()) {
+            Files.writeString(directory.node(node).jvmOptions(),
+                    JvmOptions.forSharedMachine(16) + QUICK_START + options);
+        }
+        return new LocalCluster(dir);
     }
 
     /** Runs a {@code payledger} command in this process. */
