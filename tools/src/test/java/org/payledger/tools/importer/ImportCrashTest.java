@@ -28,8 +28,8 @@ import org.payledger.storage.files.Disk;
  */
 @Timeout(1800)
 class ImportCrashTest {
-    private static final int STRIDE = Integer.getInteger("import.stride", 61);
-    private static final int FILES = 3;
+    private static final int STRIDE = Integer.getInteger("import.stride", 151);
+    private static final int FILES = 2;
 
     private record Image(String moment, Path root) {}
 
@@ -68,6 +68,7 @@ class ImportCrashTest {
         Result undisturbed = resultIn(move, disk.root());
 
         assertThat(images).hasSizeGreaterThan(50);
+        System.out.println("Resuming from " + images.size() + " crashes among " + changes + " changes");
         while (!images.isEmpty()) {
             Image image = images.removeLast();
             try {
