@@ -4,9 +4,6 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 
-import org.payledger.ledger.shard.accounts.ImportedAccounts;
-import org.payledger.ledger.shard.accounts.AccountBook;
-import org.payledger.ledger.shard.ImportedShard;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
@@ -15,6 +12,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.payledger.ledger.shard.ImportedShard;
+import org.payledger.ledger.shard.accounts.AccountBook;
+import org.payledger.ledger.shard.accounts.ImportedAccounts;
 
 final class ArchitectureTest {
     private static final JavaClasses LEDGER = new ClassFileImporter()
@@ -58,8 +58,10 @@ final class ArchitectureTest {
 
     @Test
     void onlyAnImportedShardSkipsTheCheckOfFunds() {
-        noClasses().that().doNotBelongToAnyOf(ImportedAccounts.class).should().setField(AccountBook.class, "overdrafts").check(LEDGER);
-        noClasses().that().doNotBelongToAnyOf(ImportedAccounts.class, ImportedShard.class).should().dependOnClassesThat()
+        noClasses().that().doNotBelongToAnyOf(ImportedAccounts.class).should().setField(AccountBook.class, "overdrafts")
+                .check(LEDGER);
+        noClasses().that().doNotBelongToAnyOf(ImportedAccounts.class, ImportedShard.class).should()
+                .dependOnClassesThat()
                 .belongToAnyOf(ImportedAccounts.class, ImportedShard.class).check(LEDGER);
     }
 

@@ -1,9 +1,9 @@
 package org.payledger.storage;
 
-import java.util.concurrent.Executor;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.payledger.runtime.Loop;

@@ -1,6 +1,5 @@
 package org.payledger.tools;
 
-import org.payledger.tools.importer.MoveInCommand;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -22,6 +21,7 @@ import org.payledger.tools.cluster.StripeStandInCommand;
 import org.payledger.tools.cluster.UpCommand;
 import org.payledger.tools.drill.DrillCommand;
 import org.payledger.tools.export.ExportCommand;
+import org.payledger.tools.importer.MoveInCommand;
 import org.payledger.tools.keys.AdminLogCommand;
 import org.payledger.tools.keys.KeysCommand;
 import org.payledger.tools.lookup.ExceptionsCommand;

@@ -26,7 +26,8 @@ public record ImportedStates(ClusterArchive archive) {
      */
     public record States(@Fixed long importId, int file, List<String> manifests) {
         public States {
-            if (!manifests.stream().allMatch(name -> CheckpointFiles.isManifest(name) && name.matches("[a-z0-9][a-z0-9.-]*")))
+            if (!manifests.stream()
+                    .allMatch(name -> CheckpointFiles.isManifest(name) && name.matches("[a-z0-9][a-z0-9.-]*")))
                 throw new IllegalArgumentException("impossible manifest name");
         }
     }

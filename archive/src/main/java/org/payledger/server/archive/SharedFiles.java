@@ -1,12 +1,12 @@
 package org.payledger.server.archive;
 
-import java.nio.file.StandardCopyOption;
-import java.util.HashSet;
-import java.util.Set;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import org.payledger.server.objects.BadObject;
 import org.payledger.server.objects.ObjectStore;
@@ -91,7 +91,8 @@ public record SharedFiles(ObjectStore store, String folder) {
 
     /** Adds those of a checkpoint's files that it lacks, each after a check, and then the manifest, whose name it returns. */
     public String addAll(Path directory) throws IOException {
-        Path manifest = Disk.list(directory).stream().filter(file -> CheckpointFiles.isManifest(file.toString())).findAny()
+        Path manifest = Disk.list(directory).stream().filter(file -> CheckpointFiles.isManifest(file.toString()))
+                .findAny()
                 .orElseThrow(() -> new DamagedStore(directory, "the checkpoint has no manifest"));
         var checkpoint = new CheckpointFiles(manifest);
         Map<String, Long> held = sizes();

@@ -125,7 +125,8 @@ public record ClusterDirectory(Path root) {
     }
 
     /** The same for a cluster whose nodes wait for an import, and found their shards with what that has built. */
-    ClusterMap foundForImport(ClusterMap empty, List<Site> sites, Security security, String jvmOptions) throws IOException {
+    ClusterMap foundForImport(ClusterMap empty, List<Site> sites, Security security, String jvmOptions)
+            throws IOException {
         return create(empty, sites, security, jvmOptions, (files, map) -> {
             Files.createFile(files.importKeys());
             for (Member member : map.members()) {

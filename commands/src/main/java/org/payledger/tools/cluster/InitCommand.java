@@ -1,6 +1,5 @@
 package org.payledger.tools.cluster;
 
-import picocli.CommandLine.ExitCode;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -12,6 +11,7 @@ import org.payledger.server.cluster.Member;
 import org.payledger.server.cluster.ZoneSpread;
 import org.payledger.tools.cli.CommandFailure;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -51,13 +51,16 @@ public final class InitCommand implements Callable<Integer> {
         ClusterMap empty = regions.applyTo(ledger.newMap(sites.size(), shards), sites);
         ledger.archive().requireChoiceFor(sites);
         if (awaitsImport && empty.archive() == null)
-            throw new CommandFailure("--import needs --archive, through which the nodes get the history", ExitCode.USAGE);
+            throw new CommandFailure("--import needs --archive, through which the nodes get the history",
+                    ExitCode.USAGE);
         ClusterMap map = awaitsImport
                 ? directory.foundForImport(empty, sites, nodes.security(), JvmOptions.forSites(sites))
                 : directory.found(empty, sites, nodes.security(), JvmOptions.forSites(sites), null);
         PrintWriter out = spec.commandLine().getOut();
         report(out, directory, map, nodes.security());
-        if (awaitsImport) out.println("The nodes serve nothing until `payledger import finish`. Until then, make keys with `payledger import key`.");
+        if (awaitsImport)
+            out.println(
+                    "The nodes serve nothing until `payledger import finish`. Until then, make keys with `payledger import key`.");
         return 0;
     }
 

@@ -1,9 +1,9 @@
 package org.payledger.tools.cluster;
 
-import java.nio.file.Files;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.BindException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;

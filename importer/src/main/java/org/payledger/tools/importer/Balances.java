@@ -13,9 +13,9 @@ import org.payledger.ledger.model.Accounts;
 import org.payledger.ledger.model.Checks;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.protocol.Sums;
 import org.payledger.ledger.shard.accounts.ImportedAccounts.Part;
 import org.payledger.ledger.shard.state.Rows;
-import org.payledger.ledger.protocol.Sums;
 import org.payledger.server.api.Bodies;
 
 /**
@@ -41,7 +41,8 @@ final class Balances {
 
         Exact sum(Function<Sums, Exact> figure) {
             Exact sum = home == null ? Exact.ZERO : figure.apply(home.sums());
-            for (Part part : parts) sum = sum.add(figure.apply(part.sums()));
+            for (Part part : parts)
+                sum = sum.add(figure.apply(part.sums()));
             return sum;
         }
 
@@ -51,7 +52,8 @@ final class Balances {
 
         boolean hasOverdrawnPart() {
             boolean found = home != null && home.isOverdrawn();
-            for (Part part : parts) found |= part.isOverdrawn();
+            for (Part part : parts)
+                found |= part.isOverdrawn();
             return found;
         }
     }
@@ -84,14 +86,16 @@ final class Balances {
             return counted;
         });
         Tally after = before;
-        for (Tally each : checked) after = after.withChecks(each.checkedAccounts(), each.checkedGross());
+        for (Tally each : checked)
+            after = after.withChecks(each.checkedAccounts(), each.checkedGross());
         return after;
     }
 
     /** Leaves no part overdrawn. Each account that lacks anything borrows it, at the shards' present time. */
     void settle() {
         for (ShardBuilder lister : shards.all()) {
-            for (List<String> page = lister.index.overdrawnAfter(""); !page.isEmpty(); page = lister.index.overdrawnAfter(page.getLast())) {
+            for (List<String> page = lister.index.overdrawnAfter(""); !page.isEmpty(); page = lister.index
+                    .overdrawnAfter(page.getLast())) {
                 List<Homes> homes = read(page);
                 shards.each(builder -> {
                     bringRightsHome(builder, homes);
@@ -101,7 +105,8 @@ final class Balances {
                     shards.rest(builder);
                 });
                 for (Homes settled : read(page)) {
-                    settled.accounts.values().forEach(account -> Checks.invariant(!account.hasOverdrawnPart(), "no overdraft", account.id));
+                    settled.accounts.values().forEach(
+                            account -> Checks.invariant(!account.hasOverdrawnPart(), "no overdraft", account.id));
                 }
             }
         }
@@ -146,11 +151,13 @@ final class Balances {
 
     private static void compare(Whole account, Batch.Balance stated) {
         if (account.home == null && Accounts.builtIn(account.id) == null)
-            throw new BadLine(stated.line(), Bodies.describe(new Refusal(Refusal.Reason.ACCOUNT_NOT_FOUND, account.id)));
+            throw new BadLine(stated.line(),
+                    Bodies.describe(new Refusal(Refusal.Reason.ACCOUNT_NOT_FOUND, account.id)));
         Exact balance = account.sum(Sums::balance);
         if (!balance.equals(Exact.valueOf(stated.amount()))) {
             throw new BadLine(stated.line(),
-                    "the balance of " + account.id + " is given as " + stated.amount() + ", but the records so far make it " + balance);
+                    "the balance of " + account.id + " is given as " + stated.amount()
+                            + ", but the records so far make it " + balance);
         }
     }
 
@@ -162,7 +169,8 @@ final class Balances {
             Exact gross = account.gross();
             if (gross.equals(last)) continue;
             builder.index.noteCheck(account.id, gross);
-            counted = counted.withChecks(last == null && account.home.kind().isCreated() ? 1 : 0, last == null ? gross : gross.subtract(last));
+            counted = counted.withChecks(last == null && account.home.kind().isCreated() ? 1 : 0,
+                    last == null ? gross : gross.subtract(last));
         }
         return counted;
     }
@@ -170,7 +178,9 @@ final class Balances {
     private static boolean isUnchecked(ShardBuilder builder, Whole account) {
         if (account.home == null || !needsCheck(account.home.kind())) return false;
         Exact last = builder.index.checkedGross(account.id);
-        return last == null ? account.home.kind().isCreated() || account.gross().signum() != 0 : !last.equals(account.gross());
+        return last == null
+                ? account.home.kind().isCreated() || account.gross().signum() != 0
+                : !last.equals(account.gross());
     }
 
     /** One shard's side of it. A home that is left overdrawn stays listed, or is listed when it is saved. */
@@ -190,7 +200,8 @@ final class Balances {
             for (Whole account : home.split) {
                 int at = account.others.indexOf(builder.number);
                 if (at < 0) continue;
-                if (account.hasOverdrawnPart()) builder.shard.accounts.surrender(account.id, account.parts[at].rights());
+                if (account.hasOverdrawnPart())
+                    builder.shard.accounts.surrender(account.id, account.parts[at].rights());
                 builder.unlist(account.id);
             }
         }

@@ -91,22 +91,27 @@ record Export(ObjectStore store) {
             boolean isFirst = offset == 0;
             byte[] more = fetch();
             int mark = BYTE_ORDER_MARK.length;
-            int from = isFirst && more.length >= mark && Arrays.equals(more, 0, mark, BYTE_ORDER_MARK, 0, mark) ? mark : 0;
+            int from = isFirst && more.length >= mark && Arrays.equals(more, 0, mark, BYTE_ORDER_MARK, 0, mark)
+                    ? mark
+                    : 0;
             if (more.length == 0 && unfinished.length == 0) return null;
             byte[] all = Arrays.copyOf(unfinished, unfinished.length + more.length - from);
             System.arraycopy(more, from, all, unfinished.length, more.length - from);
             int end = all.length;
             boolean isLast = more.length == 0 || offset >= bytes;
-            while (!isLast && end > 0 && all[end - 1] != '\n') end--;
+            while (!isLast && end > 0 && all[end - 1] != '\n')
+                end--;
             unfinished = Arrays.copyOfRange(all, end, all.length);
             var block = new Block(Arrays.copyOf(all, end), line);
-            for (byte each : block.bytes) line += each == '\n' ? 1 : 0;
+            for (byte each : block.bytes)
+                line += each == '\n' ? 1 : 0;
             return block;
         }
 
         /** It reads whatever is left. */
         String fingerprint() throws IOException {
-            for (boolean more = true; more;) more = fetch().length > 0;
+            for (boolean more = true; more;)
+                more = fetch().length > 0;
             return HexFormat.of().formatHex(sha256.digest());
         }
 

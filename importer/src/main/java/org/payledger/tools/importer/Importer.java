@@ -70,7 +70,9 @@ final class Importer implements AutoCloseable {
         Request request = work.request().orElse(null);
         if (request != null && request.rehearsal() == null && request.file() == commit.lastFile())
             work.answer(new Answer(request.id(), Outcome.DONE, outcome));
-        else if (request != null) work.answer(new Answer(request.id(), Outcome.TOO_LATE, "the import has finished already, with file " + commit.lastFile()));
+        else if (request != null)
+            work.answer(new Answer(request.id(), Outcome.TOO_LATE,
+                    "the import has finished already, with file " + commit.lastFile()));
         return Optional.of(outcome);
     }
 
@@ -102,7 +104,8 @@ final class Importer implements AutoCloseable {
                 // It is opened while there is time, since that can take long.
                 builder();
                 if (uploader.uploaded() == commit.lastFile())
-                    report.waiting("Committed " + ProgressReport.describe(commit.tally()) + ". Waiting for " + export.describe(next) + ".");
+                    report.waiting("Committed " + ProgressReport.describe(commit.tally()) + ". Waiting for "
+                            + export.describe(next) + ".");
             }
         } catch (ReadAhead.Unreadable e) {
             report.waiting("The export cannot be read, and will be tried again: " + CommandFailure.describe(e));
@@ -116,7 +119,8 @@ final class Importer implements AutoCloseable {
         for (var each : listed.headMap(commit.lastFile(), true).entrySet()) {
             Commit.File same = ifUnchanged(each.getKey(), files.get(each.getKey() - 1), each.getValue());
             if (same == null)
-                return export.describe(each.getKey()) + " has changed since it was committed: put it back, or begin anew with an empty --work";
+                return export.describe(each.getKey())
+                        + " has changed since it was committed: put it back, or begin anew with an empty --work";
             files.set(each.getKey() - 1, same);
         }
         if (!files.equals(commit.files())) save(commit.with(commit.from(), files));
@@ -151,7 +155,8 @@ final class Importer implements AutoCloseable {
             if (!stamp.equals(fromExport(export::list).get(file))) return;
             long began = System.nanoTime();
             ledger.checkpoint(file);
-            save(commit.adding(new Commit.File(fromExport(reader::fingerprint), settled), ledger.tally(), closesWithEnd));
+            save(commit.adding(new Commit.File(fromExport(reader::fingerprint), settled), ledger.tally(),
+                    closesWithEnd));
             isCommitted = true;
             report.worked(System.nanoTime() - began, 0, 0);
             work.publishIds(file);
@@ -159,14 +164,16 @@ final class Importer implements AutoCloseable {
         } catch (BadLine bad) {
             String fingerprint = fromExport(reader::fingerprint);
             rejected = new Rejected(file, new Commit.File(fingerprint, settled),
-                    export.describe(file) + ", line " + bad.line + ": " + bad.getMessage() + ". Nothing of this file is committed");
+                    export.describe(file) + ", line " + bad.line + ": " + bad.getMessage()
+                            + ". Nothing of this file is committed");
         } finally {
             if (!isCommitted) dropBuilder();
         }
     }
 
     /** Returns whether the last line is an {@code end}. */
-    private boolean applyAll(Export.Reader reader, int file, int lastListed, long bytesLeft) throws IOException, InterruptedException {
+    private boolean applyAll(Export.Reader reader, int file, int lastListed, long bytesLeft)
+            throws IOException, InterruptedException {
         LedgerBuilder ledger = builder();
         boolean closesWithEnd = false;
         long began = System.nanoTime();
@@ -196,7 +203,8 @@ final class Importer implements AutoCloseable {
         String objection = obstacle != null ? obstacle : objectionTo(request, listed);
         String rehearsal = request.rehearsal();
         if (objection != null) {
-            work.answer(new Answer(request.id(), Outcome.REFUSED, objection + (rehearsal == null ? ". The import has not finished" : "")));
+            work.answer(new Answer(request.id(), Outcome.REFUSED,
+                    objection + (rehearsal == null ? ". The import has not finished" : "")));
         } else if (rehearsal != null) {
             work.answer(rehearse(request, new Location(rehearsal)));
         } else {
@@ -209,7 +217,8 @@ final class Importer implements AutoCloseable {
         int last = Math.max(commit.lastFile(), listed.isEmpty() ? 0 : listed.lastKey());
         if (request.rehearsal() == null && last > request.file())
             return "file " + request.file() + " is not the last, since there is " + export.describe(last);
-        if (!commit.closesWithEnd()) return "the last line of " + export.describe(commit.lastFile()) + " is not an 'end'";
+        if (!commit.closesWithEnd())
+            return "the last line of " + export.describe(commit.lastFile()) + " is not an 'end'";
         if (commit.tally().records() == 0) return "the export has no records";
         return builder().lackingChecks().orElse(null);
     }
@@ -218,16 +227,20 @@ final class Importer implements AutoCloseable {
     private Answer rehearse(Request request, Location location) throws IOException {
         long time = settle();
         try (ObjectStore store = location.openAsGuest()) {
-            List<RestorePoint.Cut> cuts = Uploader.copy(work.settled(), map.genesis().shards(), _ -> SharedFiles.ofBackups(store)).stream()
+            List<RestorePoint.Cut> cuts = Uploader
+                    .copy(work.settled(), map.genesis().shards(), _ -> SharedFiles.ofBackups(store)).stream()
                     .map(manifest -> RestorePoint.Cut.of(map.member(0).url(), manifest, List.of())).toList();
-            String name = RestorePoint.backupName("rehearsal-" + commit.lastFile() + "-" + Long.toHexString(request.id()));
+            String name = RestorePoint
+                    .backupName("rehearsal-" + commit.lastFile() + "-" + Long.toHexString(request.id()));
             new RestorePoint(time, map.rules(), map.genesis(), map.genesis(), cuts, null,
                     new RestorePoint.Source(map.asCopy().cluster(), null, List.of()),
                     ArchiveSettings.Days.of(map.archive(), map.clusterVersion())).write(store, name);
-            return new Answer(request.id(), Outcome.DONE, "Rehearsed with file " + commit.lastFile() + " and " + ProgressReport.describe(commit.tally())
-                    + ". Try the copy with `payledger restore --copy --from " + store.describe(name) + "`.");
+            return new Answer(request.id(), Outcome.DONE,
+                    "Rehearsed with file " + commit.lastFile() + " and " + ProgressReport.describe(commit.tally())
+                            + ". Try the copy with `payledger restore --copy --from " + store.describe(name) + "`.");
         } catch (IOException e) {
-            return new Answer(request.id(), Outcome.REFUSED, "the rehearsal's backup could not be written: " + CommandFailure.describe(e));
+            return new Answer(request.id(), Outcome.REFUSED,
+                    "the rehearsal's backup could not be written: " + CommandFailure.describe(e));
         } finally {
             Disk.deleteTree(work.settled());
         }
@@ -244,9 +257,11 @@ final class Importer implements AutoCloseable {
                         Uploader.copy(work.settled(), map.genesis().shards(), imported::filesOf)));
             }
             if (finished.importId() != commit.importId())
-                throw new CommandFailure("another import into this cluster has finished, with its file " + finished.file());
+                throw new CommandFailure(
+                        "another import into this cluster has finished, with its file " + finished.file());
         }
-        return "The import has finished with file " + commit.lastFile() + " and " + ProgressReport.describe(commit.tally())
+        return "The import has finished with file " + commit.lastFile() + " and "
+                + ProgressReport.describe(commit.tally())
                 + ". The nodes now start, and the old system must stay closed. The new ids are in " + work.ids() + ".";
     }
 
@@ -260,7 +275,8 @@ final class Importer implements AutoCloseable {
     }
 
     private LedgerBuilder builder() throws IOException {
-        if (builder == null) builder = new LedgerBuilder(Shards.open(work, map, commit.lastFile()), ids, commit.tally());
+        if (builder == null)
+            builder = new LedgerBuilder(Shards.open(work, map, commit.lastFile()), ids, commit.tally());
         return builder;
     }
 

@@ -1,6 +1,5 @@
 package org.payledger.tools.importer;
 
-import org.payledger.ledger.model.Act;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import org.payledger.codec.Encoder;
 import org.payledger.codec.Exact;
+import org.payledger.ledger.model.Act;
 import org.payledger.ledger.model.Checks;
 import org.payledger.ledger.model.Ids;
 import org.payledger.ledger.model.Order;
@@ -48,8 +48,9 @@ final class LedgerBuilder implements AutoCloseable {
         }
         if (!batch.balances.isEmpty()) tally = balances.check(batch.balances, tally);
         if (batch.end != null && batch.end.records() != tally.records()) {
-            throw new BadLine(batch.end.line(), "'end' gives " + batch.end.records() + " records, but the files so far have "
-                    + tally.records() + ", without repeats");
+            throw new BadLine(batch.end.line(),
+                    "'end' gives " + batch.end.records() + " records, but the files so far have "
+                            + tally.records() + ", without repeats");
         }
     }
 
@@ -62,22 +63,28 @@ final class LedgerBuilder implements AutoCloseable {
     /** Why the balances are not known to be the old ledger's, if they are not. It changes nothing. */
     Optional<String> lackingChecks() {
         Exact gross = shards.map(builder -> builder.shard.tidy()).stream().flatMap(turnover -> turnover.rows().stream())
-                .filter(row -> Balances.needsCheck(row.kind())).map(row -> row.debits().add(row.credits())).reduce(Exact.ZERO, Exact::add);
+                .filter(row -> Balances.needsCheck(row.kind())).map(row -> row.debits().add(row.credits()))
+                .reduce(Exact.ZERO, Exact::add);
         if (gross.equals(tally.checkedGross()) && tally.accounts() == tally.checkedAccounts()) return Optional.empty();
         List<String> some = balances.someUnchecked();
         Checks.invariant(!some.isEmpty(), "the journals' sums are those of the accounts", tally);
-        return Optional.of("every account needs a 'balance' after its last entry. These, and perhaps others, have none: "
-                + String.join(", ", some));
+        return Optional
+                .of("every account needs a 'balance' after its last entry. These, and perhaps others, have none: "
+                        + String.join(", ", some));
     }
 
     /** Settles every account, and writes the states that nodes can start from. Returns their time. It must be closed afterwards. */
     long finish(KeyTable apiKeys, Path directory) throws IOException {
         long time = tally.timeMicros() + 1;
-        shards.each(builder -> builder.shard.moveTo(time));
+        shards.each(builder -> {
+            builder.shard.foresee(time);
+            builder.shard.moveTo(time);
+        });
         balances.settle();
         if (!apiKeys.created().isEmpty()) {
             List<Act> acts = apiKeys.created().stream().map(key -> new Act(null, "api_key.create", key.id())).toList();
-            Reply set = shards.all().getFirst().shard.apply(new Command.SetRegister(KeyTable.REGISTER, 0, apiKeys.encode(), acts));
+            Reply set = shards.all().getFirst().shard
+                    .apply(new Command.SetRegister(KeyTable.REGISTER, 0, apiKeys.encode(), acts));
             Checks.invariant(set instanceof Reply.Value, "an imported ledger has had no API keys", set);
         }
         shards.each(builder -> builder.shard.end());
@@ -99,7 +106,8 @@ final class LedgerBuilder implements AutoCloseable {
             }
             time = record.time;
         }
-        long created = shards.map(builder -> builder.apply(records, batch.builtIns)).stream().mapToLong(Long::longValue).sum();
+        long created = shards.map(builder -> builder.apply(records, batch.builtIns)).stream().mapToLong(Long::longValue)
+                .sum();
         tally = tally.withRecords(records.size(), time, created);
         untidyRecords += records.size();
         boolean tidies = untidyRecords >= RECORDS_PER_TIDYING;
@@ -109,9 +117,11 @@ final class LedgerBuilder implements AutoCloseable {
             builder.remember(records, shards.all());
             if (tidies) builder.shard.tidy();
             shards.rest(builder);
-            return idsOf(records.subList(records.size() * builder.number / count, records.size() * (builder.number + 1) / count));
+            return idsOf(records.subList(records.size() * builder.number / count,
+                    records.size() * (builder.number + 1) / count));
         });
-        for (Encoder some : lines) newIds.write(some.array(), 0, some.size());
+        for (Encoder some : lines)
+            newIds.write(some.array(), 0, some.size());
     }
 
     private Encoder idsOf(List<OldRecord> records) {
@@ -119,11 +129,12 @@ final class LedgerBuilder implements AutoCloseable {
         for (OldRecord record : records) {
             if (record.made == null || !(record.body instanceof OldRecord.Body.Request request)) continue;
             String id = ids.format(switch (request.order()) {
-                case Order.Payment _, Order.Sale _ -> Ids.PAYMENT;
+                case Order.Payment _,Order.Sale _ -> Ids.PAYMENT;
                 case Order.Transfer _ -> Ids.TRANSFER;
                 default -> Ids.OTHER;
             }, record.made);
-            byte[] line = Json.bytes(json -> json.startObject().field("old", record.id.text()).field("new", id).endObject());
+            byte[] line = Json
+                    .bytes(json -> json.startObject().field("old", record.id.text()).field("new", id).endObject());
             lines.writeRaw(line, 0, line.length);
             lines.writeByte('\n');
         }

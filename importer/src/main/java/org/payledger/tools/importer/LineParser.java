@@ -38,12 +38,15 @@ import org.payledger.tools.importer.OldRecord.Body;
 
 /** Reads one block of a file's lines, and does all the work on them that needs no state. */
 final class LineParser {
-    private static final List<String> KINDS = List.of("payment", "transfer", "notification", "account", "refund", "transaction",
+    private static final List<String> KINDS = List.of("payment", "transfer", "notification", "account", "refund",
+            "transaction",
             "reversal", "update", "answered");
     private static final Fields.Names FIELDS = new Fields.Names(Stream
-            .concat(Stream.of("id", "time", "key", "awaits", "entries", "balance", "end"), KINDS.stream()).toArray(String[]::new));
+            .concat(Stream.of("id", "time", "key", "awaits", "entries", "balance", "end"), KINDS.stream())
+            .toArray(String[]::new));
     private static final Fields.Names BALANCE_FIELDS = new Fields.Names("account", "amount");
-    private static final long EARLIEST_MICROS = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.parse("1972-01-01T00:00:00Z"));
+    private static final long EARLIEST_MICROS = ChronoUnit.MICROS.between(Instant.EPOCH,
+            Instant.parse("1972-01-01T00:00:00Z"));
     /** The old system's clock may be a little ahead, and its latest records only just written. */
     private static final long SKEW_MICROS = 5_000_000;
     /** The most that the API's parser reads. */
@@ -70,7 +73,8 @@ final class LineParser {
         long line = firstLine;
         for (int from = 0, to; from < block.length; from = to + 1, line++) {
             boolean isBlank = true;
-            for (to = from; to < block.length && block[to] != '\n'; to++) isBlank &= block[to] == ' ' || block[to] == '\r' || block[to] == '\t';
+            for (to = from; to < block.length && block[to] != '\n'; to++)
+                isBlank &= block[to] == ' ' || block[to] == '\r' || block[to] == '\t';
             if (isBlank) continue;
             if (to - from > Export.LONGEST_LINE_BYTES) throw Export.tooLong(line);
             try {
@@ -83,7 +87,8 @@ final class LineParser {
     }
 
     private void add(long line, Fields fields) {
-        if (fields.has("hold")) throw Problem.invalid("holds are not imported: export its key as 'answered', and place an open one again");
+        if (fields.has("hold"))
+            throw Problem.invalid("holds are not imported: export its key as 'answered', and place an open one again");
         fields.only(FIELDS);
         boolean isCheck = fields.has("balance") || fields.has("end");
         Batch last = batches.isEmpty() ? null : batches.getLast();
@@ -94,7 +99,8 @@ final class LineParser {
         } else if (fields.names().size() > 1) {
             throw Problem.invalid("a line with 'balance' or 'end' may have no other field");
         } else if (fields.has("end")) {
-            batch.end = new Batch.End(line, fields.object("end").within("end").only("records").integer("records", 0, LARGEST_NUMBER));
+            batch.end = new Batch.End(line,
+                    fields.object("end").within("end").only("records").integer("records", 0, LARGEST_NUMBER));
         } else {
             Fields balance = fields.object("balance").within("balance").only(BALANCE_FIELDS);
             batch.balances.add(new Batch.Balance(line, account(balance.string("account"), "balance"),
@@ -108,7 +114,8 @@ final class LineParser {
         long time = Bodies.time(fields, "time");
         if (time < EARLIEST_MICROS) throw fields.invalid("time", "is before 1972");
         if (time > nowMicros + SKEW_MICROS) throw fields.invalid("time", "is in the future, by this machine's clock");
-        allow(fields, "key", !kind.equals("account") && !kind.equals("notification"), "a request that has an idempotency key");
+        allow(fields, "key", !kind.equals("account") && !kind.equals("notification"),
+                "a request that has an idempotency key");
         allow(fields, "entries", kind.equals("refund") || kind.equals("notification"), "a refund or a notification");
         Fields given = fields.object(kind).within(kind);
         allow(fields, "awaits", kind.equals("payment") && given.has("processor"), "a payment that has a processor");
@@ -144,7 +151,8 @@ final class LineParser {
             }
             case "notification" -> {
                 Notification notification = Bodies.notification(given);
-                if (notification.byKey()) throw given.invalid("payment_key", "is not imported: give the payment's old id as 'payment'");
+                if (notification.byKey())
+                    throw given.invalid("payment_key", "is not imported: give the payment's old id as 'payment'");
                 NOTICES.write(contents, notification.notice());
                 return new Body.Notification(notification.notice());
             }
@@ -161,7 +169,8 @@ final class LineParser {
                 byte[] encoded = ORDERS.encode(order);
                 contents.writeBytes(encoded);
                 contents.writeString(Objects.requireNonNullElse(awaits, ""));
-                return new Body.Request(order, order.subject() == null ? Fingerprints.of(sha256, order, encoded) : null, awaits);
+                return new Body.Request(order, order.subject() == null ? Fingerprints.of(sha256, order, encoded) : null,
+                        awaits);
             }
         }
     }
@@ -176,14 +185,17 @@ final class LineParser {
             }
             case Body.Request(Order order, _, _) when record.subject == null -> {
                 String payer = KeyedRequests.payerOf(order);
-                record.shard = payer != null ? homeOf(payer)
-                        : slots.shardOf(record.key != null ? record.key.slot() : KeyHash.untaggedSlot(record.id.hash()));
+                record.shard = payer != null
+                        ? homeOf(payer)
+                        : slots.shardOf(
+                                record.key != null ? record.key.slot() : KeyHash.untaggedSlot(record.id.hash()));
                 named = order.accounts();
                 if (order instanceof Order.Payment payment) addBuiltIns(batch, payment.currency(), null);
                 if (order instanceof Order.Sale sale) addBuiltIns(batch, sale.currency(), sale.processor());
             }
             case Body.Answered _ -> record.shard = slots.shardOf(Objects.requireNonNull(record.key).slot());
-            case Body.Request _, Body.Notification _ -> {}
+            case Body.Request _,Body.Notification _ -> {
+            }
         }
         if (named.isEmpty()) return;
         record.parties = new ArrayList<>(named.size());
@@ -207,7 +219,8 @@ final class LineParser {
             if (found != null) throw fields.invalid(kind, "may not be given with '" + found + "'");
             found = kind;
         }
-        if (found == null) throw Problem.invalid("the line needs one of " + String.join(", ", KINDS) + ", balance or end");
+        if (found == null)
+            throw Problem.invalid("the line needs one of " + String.join(", ", KINDS) + ", balance or end");
         return found;
     }
 
@@ -217,12 +230,14 @@ final class LineParser {
 
     private static List<Amount> entries(Fields given) {
         List<String> names = given.names();
-        if (names.size() > Order.Legs.MAX) throw Problem.invalid("'entries' may name at most " + Order.Legs.MAX + " accounts");
+        if (names.size() > Order.Legs.MAX)
+            throw Problem.invalid("'entries' may name at most " + Order.Legs.MAX + " accounts");
         Set<String> seen = new HashSet<>();
         List<Amount> entries = new ArrayList<>();
         for (String name : names) {
             if (!seen.add(name)) throw given.invalid(name, "is repeated");
-            entries.add(new Amount(account(name, "entries"), given.integer(name, -Checks.MAX_AMOUNT, Checks.MAX_AMOUNT)));
+            entries.add(
+                    new Amount(account(name, "entries"), given.integer(name, -Checks.MAX_AMOUNT, Checks.MAX_AMOUNT)));
         }
         long sum = entries.stream().mapToLong(Amount::amount).sum();
         if (sum != 0) throw Problem.invalid("'entries' must sum to zero, and sum to " + sum);
@@ -231,8 +246,10 @@ final class LineParser {
     }
 
     private static String account(String id, String field) {
-        if (Accounts.isOwed(id)) throw Problem.invalid("'" + field + "' may not name an owed: account. Export a debt as a negative balance");
-        if (!Bodies.isAccount(id)) throw Problem.invalid("'" + field + "' names " + Problem.quote(id) + ", which is no account's id");
+        if (Accounts.isOwed(id))
+            throw Problem.invalid("'" + field + "' may not name an owed: account. Export a debt as a negative balance");
+        if (!Bodies.isAccount(id))
+            throw Problem.invalid("'" + field + "' names " + Problem.quote(id) + ", which is no account's id");
         return id;
     }
 

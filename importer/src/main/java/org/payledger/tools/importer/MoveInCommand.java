@@ -1,6 +1,5 @@
 package org.payledger.tools.importer;
 
-import java.util.Objects;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -8,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.payledger.server.api.Bodies;
 import org.payledger.server.auth.ApiKey;
@@ -46,7 +46,8 @@ public final class MoveInCommand {
             @Mixin Output output) throws IOException, InterruptedException {
         String secret = Secrets.newApiKey();
         try (NewCluster cluster = NewCluster.open(dir)) {
-            ApiKey key = Bodies.apiKey(name, role, Objects.requireNonNullElse(scopes, List.of()), secret, NewCluster.nowMicros());
+            ApiKey key = Bodies.apiKey(name, role, Objects.requireNonNullElse(scopes, List.of()), secret,
+                    NewCluster.nowMicros());
             cluster.add(key);
             output.fields(new Created(key.id(), name, role, secret));
         } catch (Problem e) {
@@ -85,7 +86,10 @@ public final class MoveInCommand {
         } catch (IOException | InterruptedException | RuntimeException e) {
             // Only a refusal lets the old system reopen, and an earlier request may have been carried out.
             throw new CommandFailure(CommandFailure.describe(e)
-                    + (rehearsal == null ? ". This is no refusal: keep the old system closed, and run `finish` again" : ""), CommandFailure.UNKNOWN);
+                    + (rehearsal == null
+                            ? ". This is no refusal: keep the old system closed, and run `finish` again"
+                            : ""),
+                    CommandFailure.UNKNOWN);
         }
         if (answer.outcome() == Answer.Outcome.REFUSED) throw new CommandFailure("refused: " + answer.text());
         if (answer.outcome() == Answer.Outcome.TOO_LATE) throw new CommandFailure(answer.text(), ExitCode.USAGE);
@@ -93,7 +97,8 @@ public final class MoveInCommand {
     }
 
     /** Leaves the request to the builder that is running, and takes its place whenever none is. */
-    private Answer ask(NewCluster cluster, WorkDirectory work, Request request) throws IOException, InterruptedException {
+    private Answer ask(NewCluster cluster, WorkDirectory work, Request request)
+            throws IOException, InterruptedException {
         resumed(cluster, work);
         try (FileChannel turn = work.tryToRequest()) {
             if (turn == null) throw new CommandFailure("another `import finish` is running in " + work.root());
@@ -124,15 +129,18 @@ public final class MoveInCommand {
     }
 
     static Commit begin(NewCluster cluster, WorkDirectory work, Location from) throws IOException {
-        if (from.directory() != null && !Files.isDirectory(from.directory())) throw new CommandFailure(from + " is not a directory");
+        if (from.directory() != null && !Files.isDirectory(from.directory()))
+            throw new CommandFailure(from + " is not a directory");
         Commit commit;
         if (work.commit().isPresent()) {
             commit = resumed(cluster, work);
             commit = commit.with(from.text(), commit.files());
         } else {
-            if (cluster.imported().finished().isPresent()) throw new CommandFailure("an import into this cluster has finished already");
+            if (cluster.imported().finished().isPresent())
+                throw new CommandFailure("an import into this cluster has finished already");
             cluster.beginArchive();
-            commit = new Commit(cluster.map().cluster(), new SecureRandom().nextLong(), from.text(), List.of(), Tally.NONE, false, false);
+            commit = new Commit(cluster.map().cluster(), new SecureRandom().nextLong(), from.text(), List.of(),
+                    Tally.NONE, false, false);
         }
         work.commit(commit);
         return commit;
@@ -140,8 +148,10 @@ public final class MoveInCommand {
 
     private static Commit resumed(NewCluster cluster, WorkDirectory work) throws IOException {
         Commit commit = work.commit()
-                .orElseThrow(() -> new CommandFailure(work.root() + " holds no import: begin one with `payledger import run`"));
-        if (!commit.cluster().equals(cluster.map().cluster())) throw new CommandFailure(work.root() + " holds an import into another cluster");
+                .orElseThrow(() -> new CommandFailure(
+                        work.root() + " holds no import: begin one with `payledger import run`"));
+        if (!commit.cluster().equals(cluster.map().cluster()))
+            throw new CommandFailure(work.root() + " holds an import into another cluster");
         return commit;
     }
 

@@ -31,10 +31,12 @@ record NewCluster(ClusterDirectory directory, ClusterMap map, ImportedStates imp
     static NewCluster open(Path dir) throws IOException {
         var directory = new ClusterDirectory(dir);
         if (Files.notExists(directory.importKeys()))
-            throw new CommandFailure(dir + " holds no cluster that awaits an import: write one with `payledger init --import`");
+            throw new CommandFailure(
+                    dir + " holds no cluster that awaits an import: write one with `payledger init --import`");
         ClusterMap map = Maps.read(directory.mapFile());
         if (map.clusterVersion() != ImportedShard.CLUSTER_VERSION)
-            throw new CommandFailure("another release wrote " + dir + ": import with that one, or write the cluster again");
+            throw new CommandFailure(
+                    "another release wrote " + dir + ": import with that one, or write the cluster again");
         return new NewCluster(directory, map, new ImportedStates(new ClusterArchive(
                 Objects.requireNonNull(map.archive()).from(directory.node(0).root()).openAsGuest(), map.cluster())));
     }
@@ -46,7 +48,8 @@ record NewCluster(ClusterDirectory directory, ClusterMap map, ImportedStates imp
     /** Begins the cluster's part of the archive, as its nodes otherwise would, so that the import's files are in no nameless folder. */
     void beginArchive() throws IOException {
         imported.archive().requireFitStore();
-        imported.archive().begin(new ClusterArchive.Origin(new SecureRandom().nextLong(), nowMicros(), map.rules(), map.genesis()));
+        imported.archive().begin(
+                new ClusterArchive.Origin(new SecureRandom().nextLong(), nowMicros(), map.rules(), map.genesis()));
     }
 
     /** Hold it from reading the keys until the final states have them, or while adding one. */
@@ -59,14 +62,17 @@ record NewCluster(ClusterDirectory directory, ClusterMap map, ImportedStates imp
 
     KeyTable apiKeys() throws IOException {
         byte[] file = Disk.read(directory.importKeys());
-        return KeyTable.of(file.length == 0 ? Register.UNSET : new Register(1, KEYS.open(directory.importKeys(), file)));
+        return KeyTable
+                .of(file.length == 0 ? Register.UNSET : new Register(1, KEYS.open(directory.importKeys(), file)));
     }
 
     void add(ApiKey key) throws IOException, InterruptedException {
         try (FileChannel _ = lockApiKeys()) {
-            if (imported.finished().isPresent()) throw new CommandFailure("the import has finished, so use `payledger keys create`");
+            if (imported.finished().isPresent())
+                throw new CommandFailure("the import has finished, so use `payledger keys create`");
             List<ApiKey> keys = Stream.concat(apiKeys().created().stream(), Stream.of(key)).toList();
-            if (keys.size() > KeyTable.MAX_KEYS) throw new CommandFailure("there may be at most " + KeyTable.MAX_KEYS + " API keys");
+            if (keys.size() > KeyTable.MAX_KEYS)
+                throw new CommandFailure("there may be at most " + KeyTable.MAX_KEYS + " API keys");
             KEYS.write(directory.importKeys(), new KeyTable(keys, List.of(), List.of(), List.of(), 0).encode());
         }
     }

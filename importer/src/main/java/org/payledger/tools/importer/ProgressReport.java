@@ -45,8 +45,10 @@ final class ProgressReport {
         if (System.nanoTime() - shownNanos < PERIOD.toNanos() || bytesDone == 0) return;
         shownNanos = System.nanoTime();
         Duration left = Duration.ofNanos((long) ((double) Math.max(0, bytesLeft) / bytesDone * workedNanos));
-        say(String.format(Locale.ROOT, "File %,d of %,d: %s, %,.0f a second. About %d:%02d:%02d is left.", file, lastListed,
-                describe(tally), recordsDone * 1e9 / workedNanos, left.toHours(), left.toMinutesPart(), left.toSecondsPart()));
+        say(String.format(Locale.ROOT, "File %,d of %,d: %s, %,.0f a second. About %d:%02d:%02d is left.", file,
+                lastListed,
+                describe(tally), recordsDone * 1e9 / workedNanos, left.toHours(), left.toMinutesPart(),
+                left.toSecondsPart()));
     }
 
     static String describe(Tally tally) {

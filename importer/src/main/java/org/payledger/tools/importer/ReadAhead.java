@@ -17,12 +17,14 @@ import org.payledger.ledger.model.SlotMap;
 /** Reads a file and parses its next few blocks, each on a thread of its own, while the shards apply the one before. */
 final class ReadAhead implements AutoCloseable {
     /** A block that has been parsed takes some 20 MB. */
-    private static final int BLOCKS = Math.clamp(Math.min(Runtime.getRuntime().maxMemory() >> 27, Runtime.getRuntime().availableProcessors() / 2), 1, 8);
+    private static final int BLOCKS = Math.clamp(
+            Math.min(Runtime.getRuntime().maxMemory() >> 27, Runtime.getRuntime().availableProcessors() / 2), 1, 8);
 
     record Parsed(List<Batch> batches, int bytes) {}
 
     private final BlockingQueue<CompletableFuture<Optional<Parsed>>> queue = new ArrayBlockingQueue<>(BLOCKS);
-    private final ExecutorService threads = Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("import-read-", 0).factory());
+    private final ExecutorService threads = Executors
+            .newCachedThreadPool(Thread.ofPlatform().daemon().name("import-read-", 0).factory());
     private volatile boolean isClosed;
 
     ReadAhead(Export.Reader reader, SlotMap slots, Ids ids) {
@@ -32,7 +34,9 @@ final class ReadAhead implements AutoCloseable {
                     Export.Block block = next;
                     var parser = new LineParser(slots, ids, NewCluster.nowMicros());
                     hand(CompletableFuture.supplyAsync(
-                            () -> Optional.of(new Parsed(parser.parse(block.bytes(), block.firstLine()), block.bytes().length)), threads));
+                            () -> Optional.of(
+                                    new Parsed(parser.parse(block.bytes(), block.firstLine()), block.bytes().length)),
+                            threads));
                 }
                 hand(CompletableFuture.completedFuture(Optional.empty()));
             } catch (IOException | RuntimeException | Error e) {
@@ -66,7 +70,8 @@ final class ReadAhead implements AutoCloseable {
 
     private void hand(CompletableFuture<Optional<Parsed>> block) {
         try {
-            for (boolean taken = false; !taken && !isClosed;) taken = queue.offer(block, Importer.POLL.toMillis(), TimeUnit.MILLISECONDS);
+            for (boolean taken = false; !taken && !isClosed;)
+                taken = queue.offer(block, Importer.POLL.toMillis(), TimeUnit.MILLISECONDS);
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         }

@@ -71,7 +71,8 @@ final class ShardBuilder {
         Map<Digest, OldRecord> earlier = new HashMap<>();
         Map<String, AccountDefinition> defined = new HashMap<>();
         for (OldRecord record : batch.records) {
-            if (record.subject != null && keeps(record.subject)) findSubject(record, record.subject, earlier.get(record.subject.hash()));
+            if (record.subject != null && keeps(record.subject))
+                findSubject(record, record.subject, earlier.get(record.subject.hash()));
             if (keeps(record.id)) findRepeat(record, earlier);
             if (record.body instanceof Body.Account(AccountDefinition account) && homeOf(account.id()) == number)
                 defined.putIfAbsent(account.id(), account);
@@ -91,6 +92,7 @@ final class ShardBuilder {
         long created = 0;
         opened.clear();
         try {
+            shard.foresee(records.getLast().time);
             shard.moveTo(records.getFirst().time);
             // A read of the past does not find an account from before its home was made.
             builtIns.forEach(shard.accounts::provide);
@@ -102,7 +104,8 @@ final class ShardBuilder {
                 if (record.about != null && subject == null) break;
                 shard.moveTo(record.time);
                 if (record.shard == number) created += run(record, subject) ? 1 : 0;
-                else claim(record, fingerprintOf((Body.Request) record.body, subject));
+                else
+                    claim(record, fingerprintOf((Body.Request) record.body, subject));
                 if (record.shard == number && record.awaited != null) record.awaited.complete(record.made);
             }
         } finally {
@@ -123,7 +126,8 @@ final class ShardBuilder {
             for (Evidence.Opening opening : other.opened) {
                 if (homeOf(opening.account()) != number) continue;
                 Reply joined = shard.apply(new Command.Join(opening.account(), opening.shard()));
-                Checks.invariant(joined.equals(new Reply.Provided(opening)), "a home agrees with the part that was opened", joined);
+                Checks.invariant(joined.equals(new Reply.Provided(opening)),
+                        "a home agrees with the part that was opened", joined);
             }
         }
     }
@@ -156,7 +160,8 @@ final class ShardBuilder {
         if (first != null) known = new ImportIndex.Known(first.contents.high(), null);
         record.isRepeat = known != null;
         if (known != null && known.contents() != record.contents.high())
-            throw record.bad("the id " + Problem.quote(record.id.text()) + " belongs to an earlier record with another body or key");
+            throw record.bad("the id " + Problem.quote(record.id.text())
+                    + " belongs to an earlier record with another body or key");
     }
 
     private void findSubject(OldRecord record, OldRecord.Id subject, @Nullable OldRecord inBatch) {
@@ -190,7 +195,8 @@ final class ShardBuilder {
         long before = shard.lastPosition();
         switch (record.body) {
             case Body.Account(AccountDefinition definition) -> {
-                return !expect(record, send(record, new Command.Create(definition, List.of())), Reply.Created.class).replayed();
+                return !expect(record, send(record, new Command.Create(definition, List.of())), Reply.Created.class)
+                        .replayed();
             }
             case Body.Answered(Refusal refusal) -> {
                 claim(record, record.contents);
@@ -213,16 +219,20 @@ final class ShardBuilder {
             }
         }
         if (record.entries != null)
-            postDifference(record, record.entries, shard.lastPosition() == before ? List.of() : shard.entriesAt(shard.lastPosition()));
+            postDifference(record, record.entries,
+                    shard.lastPosition() == before ? List.of() : shard.entriesAt(shard.lastPosition()));
         return false;
     }
 
     private Digest fingerprintOf(Body.Request request, @Nullable TransactionId subject) {
-        return subject == null ? Objects.requireNonNull(request.fingerprint()) : Fingerprints.of(sha256, request.order().about(subject));
+        return subject == null
+                ? Objects.requireNonNull(request.fingerprint())
+                : Fingerprints.of(sha256, request.order().about(subject));
     }
 
     private void claim(OldRecord record, Digest fingerprint) {
-        Reply reply = shard.apply(new Command.ClaimKey(Objects.requireNonNull(record.key), fingerprint, record.shard, null));
+        Reply reply = shard
+                .apply(new Command.ClaimKey(Objects.requireNonNull(record.key), fingerprint, record.shard, null));
         if (expect(record, reply, Reply.Claimed.class).time() != record.time) throw usedTwice(record);
     }
 
@@ -236,7 +246,7 @@ final class ShardBuilder {
         return switch (reply) {
             case Reply.Paid paid -> TransactionId.of(number, paid.position(), record.time, key.prefix());
             case Reply.Posted(Recorded recorded, boolean replayed) when !replayed -> recorded.id();
-            case Reply.Posted _, Reply.Located _ -> throw usedTwice(record);
+            case Reply.Posted _,Reply.Located _ -> throw usedTwice(record);
             case Reply.Refused(_, boolean replayed) when replayed -> throw usedTwice(record);
             default -> throw unexpected(record, reply);
         };
@@ -269,7 +279,8 @@ final class ShardBuilder {
     private void postDifference(OldRecord record, List<OldRecord.Amount> old, List<Entry> posted) {
         Map<String, Leg> left = new TreeMap<>();
         for (OldRecord.Amount entry : old)
-            left.put(entry.account(), new Leg(entry.account(), openingOf(record, entry.account()).currency(), entry.amount()));
+            left.put(entry.account(),
+                    new Leg(entry.account(), openingOf(record, entry.account()).currency(), entry.amount()));
         for (Entry entry : posted) {
             left.merge(entry.account(), new Leg(entry.account(), entry.currency(), -entry.amount()),
                     (theirs, ours) -> new Leg(ours.account(), ours.currency(), theirs.amount() + ours.amount()));
@@ -278,11 +289,13 @@ final class ShardBuilder {
         if (left.isEmpty()) return;
         for (Leg leg : left.values()) {
             if (Accounts.isInternal(leg.account()))
-                throw record.bad("'entries' may not differ from this ledger's in " + leg.account() + ", and differ by " + leg.amount());
+                throw record.bad("'entries' may not differ from this ledger's in " + leg.account() + ", and differ by "
+                        + leg.amount());
         }
         Order order;
         try {
-            order = new Order.Legs(List.copyOf(left.values()), new Metadata(List.of(new Metadata.Label(DIFFERENCE_LABEL, record.id.text()))));
+            order = new Order.Legs(List.copyOf(left.values()),
+                    new Metadata(List.of(new Metadata.Label(DIFFERENCE_LABEL, record.id.text()))));
         } catch (IllegalArgumentException e) {
             throw record.bad("the difference between 'entries' and this ledger's cannot be posted: " + e.getMessage());
         }
@@ -302,11 +315,15 @@ final class ShardBuilder {
     }
 
     private static BadLine unexpected(OldRecord record, Reply reply) {
-        if (!(reply instanceof Reply.Refused(Refusal refusal, _))) return record.bad("the ledger cannot apply it, and replied " + reply);
-        return refusal.reason() == Refusal.Reason.IDEMPOTENCY_KEY_REUSED ? usedTwice(record) : record.bad(Bodies.describe(refusal));
+        if (!(reply instanceof Reply.Refused(Refusal refusal, _)))
+            return record.bad("the ledger cannot apply it, and replied " + reply);
+        return refusal.reason() == Refusal.Reason.IDEMPOTENCY_KEY_REUSED
+                ? usedTwice(record)
+                : record.bad(Bodies.describe(refusal));
     }
 
     private static BadLine usedTwice(OldRecord record) {
-        return record.bad("an earlier record has the same key, which is still kept. Leave the key out of the earlier one");
+        return record
+                .bad("an earlier record has the same key, which is still kept. Leave the key out of the earlier one");
     }
 }

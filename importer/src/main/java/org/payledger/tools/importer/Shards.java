@@ -32,7 +32,8 @@ final class Shards implements AutoCloseable {
     private final WorkDirectory work;
     private final List<Integer> numbers;
     /** A shard may wait for another within a step, so none may have to wait for a thread. */
-    private final ExecutorService threads = Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("import-", 0).factory());
+    private final ExecutorService threads = Executors
+            .newCachedThreadPool(Thread.ofPlatform().daemon().name("import-", 0).factory());
     private final List<DurableStore> opened = new CopyOnWriteArrayList<>();
     private List<Stores> stores = List.of();
     private List<ShardBuilder> builders = List.of();
@@ -52,7 +53,8 @@ final class Shards implements AutoCloseable {
         Storage storage = Storage.create(memory, memory, new SecureRandom());
         try {
             shards.stores = AllAtOnce.runToTheEnd(shards.numbers, shards.threads, shard -> new Stores(
-                    shards.open(storage, WorkDirectory.rowsOf(shard), file), shards.open(storage, WorkDirectory.indexOf(shard), file)));
+                    shards.open(storage, WorkDirectory.rowsOf(shard), file),
+                    shards.open(storage, WorkDirectory.indexOf(shard), file)));
             shards.builders = shards.numbers.stream().map(shard -> new ShardBuilder(shard, map.rules(), map.genesis(),
                     shards.stores.get(shard).rows, shards.stores.get(shard).index)).toList();
             return shards;
@@ -85,7 +87,9 @@ final class Shards implements AutoCloseable {
         }
         failures.sort(Comparator.comparingLong(failure -> failure instanceof BadLine bad ? bad.line : 0));
         if (failures.isEmpty()) return running.stream().map(CompletableFuture::join).toList();
-        throw failures.getFirst() instanceof RuntimeException failure ? failure : new IllegalStateException(failures.getFirst());
+        throw failures.getFirst() instanceof RuntimeException failure
+                ? failure
+                : new IllegalStateException(failures.getFirst());
     }
 
     void each(Consumer<ShardBuilder> step) {
@@ -124,7 +128,8 @@ final class Shards implements AutoCloseable {
     void export(Path directory) throws IOException {
         Disk.deleteTree(directory);
         Disk.createDirectories(directory);
-        each(builder -> stores.get(builder.number).rows.export(directory.resolve(WorkDirectory.rowsOf(builder.number))).join());
+        each(builder -> stores.get(builder.number).rows.export(directory.resolve(WorkDirectory.rowsOf(builder.number)))
+                .join());
     }
 
     @Override

@@ -30,7 +30,8 @@ final class Uploader implements AutoCloseable {
     private final long importId;
     private final Consumer<String> warn;
     private final Semaphore news = new Semaphore(1);
-    private final ExecutorService thread = Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("import-upload").factory());
+    private final ExecutorService thread = Executors
+            .newSingleThreadExecutor(Thread.ofPlatform().daemon().name("import-upload").factory());
     private volatile int committed;
     private volatile int uploaded;
     private volatile boolean isClosed;
@@ -79,7 +80,8 @@ final class Uploader implements AutoCloseable {
                 complaint = "";
             } catch (IOException | RuntimeException e) {
                 if (!complaint.equals(CommandFailure.describe(e)))
-                    warn.accept("The nodes cannot copy ahead, since an upload to the archive failed: " + CommandFailure.describe(e));
+                    warn.accept("The nodes cannot copy ahead, since an upload to the archive failed: "
+                            + CommandFailure.describe(e));
                 complaint = CommandFailure.describe(e);
             } catch (InterruptedException _) {
                 return;
@@ -92,7 +94,9 @@ final class Uploader implements AutoCloseable {
         try {
             // Another import into the same cluster may have finished, and a file of the journal can have the same name in both.
             if (imported.finished().isPresent()) throw new IOException("another import into this cluster has finished");
-            imported.noteLatest(new ImportedStates.States(importId, file, copy(work.checkpoint(file), shards, imported::filesOf)), work.scratch());
+            imported.noteLatest(
+                    new ImportedStates.States(importId, file, copy(work.checkpoint(file), shards, imported::filesOf)),
+                    work.scratch());
             if (imported.finished().isEmpty()) deleteReplaced(uploaded, file);
             uploaded = file;
         } finally {
@@ -108,7 +112,8 @@ final class Uploader implements AutoCloseable {
             SharedFiles files = imported.filesOf(shard);
             Path kept = work.checkpoint(later).resolve(WorkDirectory.rowsOf(shard));
             for (Path file : Disk.list(work.checkpoint(earlier).resolve(WorkDirectory.rowsOf(shard)))) {
-                if (Files.notExists(kept.resolve(file.getFileName()))) files.store().delete(files.folder() + file.getFileName());
+                if (Files.notExists(kept.resolve(file.getFileName())))
+                    files.store().delete(files.folder() + file.getFileName());
             }
         }
     }

@@ -52,7 +52,8 @@ record WorkDirectory(Path root) {
     void requireOwn() throws IOException {
         Disk.createDirectories(root);
         if (Files.notExists(root.resolve(COMMIT))
-                && !Disk.list(root).stream().allMatch(file -> BEFORE_THE_FIRST_COMMIT.contains(file.getFileName().toString())))
+                && !Disk.list(root).stream()
+                        .allMatch(file -> BEFORE_THE_FIRST_COMMIT.contains(file.getFileName().toString())))
             throw new CommandFailure(root + " holds other files than an import's: give an empty directory as --work");
     }
 
@@ -79,8 +80,10 @@ record WorkDirectory(Path root) {
     /** The files after which a checkpoint was begun that is still here, in order. */
     List<Integer> checkpoints() throws IOException {
         Path folder = root.resolve("checkpoints");
-        return Files.notExists(folder) ? List.of() : Disk.list(folder).stream().map(each -> each.getFileName().toString())
-                .filter(name -> name.matches("[0-9]{1,9}")).map(Integer::valueOf).sorted().toList();
+        return Files.notExists(folder)
+                ? List.of()
+                : Disk.list(folder).stream().map(each -> each.getFileName().toString())
+                        .filter(name -> name.matches("[0-9]{1,9}")).map(Integer::valueOf).sorted().toList();
     }
 
     /** The settled states of a finish or a rehearsal. */

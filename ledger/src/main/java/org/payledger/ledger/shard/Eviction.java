@@ -1,10 +1,9 @@
 package org.payledger.ledger.shard;
 
-import org.payledger.ledger.shard.state.RuleVersion;
-import java.util.concurrent.TimeUnit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.payledger.codec.Decoder;
@@ -25,6 +24,7 @@ import org.payledger.ledger.shard.state.Header;
 import org.payledger.ledger.shard.state.HotStore;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.shard.state.Rows;
+import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
 

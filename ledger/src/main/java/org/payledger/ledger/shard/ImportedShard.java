@@ -36,6 +36,7 @@ public final class ImportedShard {
     private static final Stopwatch STILL = new Stopwatch(1, 0);
 
     public final ImportedAccounts accounts;
+    private final PacedStore store;
     private final Shard shard;
     private final Components state;
     private final Commands commands;
@@ -46,14 +47,20 @@ public final class ImportedShard {
 
     /** @param overdrafts hears of each account whose part is stored overdrawn */
     public ImportedShard(int number, LedgerRules rules, SlotMap genesis, Store rows, Consumer<String> overdrafts) {
-        shard = new Shard(number, rules, genesis, rows);
+        store = new PacedStore(rows);
+        shard = new Shard(number, rules, genesis, store);
         state = shard.state;
         commands = new Commands(state);
         accounts = new ImportedAccounts(state.book, state.postings, overdrafts);
         resumesRun = shard.clock() > 0;
     }
 
-    /** Moves the clock, and forgets the keys that have then outlived their life. */
+    /** Says how far the clock is about to be moved. */
+    public void foresee(long time) {
+        store.foresee(time, Math.max(0, state.keys.horizon()), state.keyLifeMicros);
+    }
+
+    /** Moves the clock, no further than was foreseen, and forgets the keys that have then outlived their life. */
     public void moveTo(long time) {
         if (time == shard.clock()) return;
         Checks.invariant(time > shard.clock(), "imported time never goes back", time);
@@ -95,7 +102,8 @@ public final class ImportedShard {
     /** Does the janitor's work on the journal so far, and returns that journal's sums. */
     public Turnover tidy() {
         state.book.save();
-        while (state.overdue.find() instanceof Reply.Overdue due) apply(new Command.FlagOverdue(due.positions(), due.upTo()));
+        while (state.overdue.find() instanceof Reply.Overdue due)
+            apply(new Command.FlagOverdue(due.positions(), due.upTo()));
         while (true) {
             var summed = (Reply.Summed) state.turnovers.sum(new Query.Summing(0, null));
             if (summed.worthKeeping()) apply(new Command.KeepTurnover(summed.turnover(), summed.charges()));
@@ -108,8 +116,8 @@ public final class ImportedShard {
         if (shard.clock() == 0) return;
         state.book.save();
         state.header.save();
-        // The store frees memory only when it is told the time, and millions of records may have the same.
-        state.store.advance(shard.clock(), Math.max(0, state.keys.horizon()), state.keyLifeMicros);
+        // The store frees memory only when it is told the time.
+        foresee(shard.clock());
     }
 
     /** Ends the entry, after which a node may open the store. The clock must have moved since it was resumed. */
@@ -125,7 +133,8 @@ public final class ImportedShard {
         if (before == lastPosition()) return;
         MessageDigest run = Hashes.sha256();
         run.update(state.header.chain);
-        for (long position = before + 1; position <= lastPosition(); position++) run.update(state.store.read(position));
+        for (long position = before + 1; position <= lastPosition(); position++)
+            run.update(state.store.read(position));
         state.journal.endRun();
         state.header.chain = run.digest();
     }

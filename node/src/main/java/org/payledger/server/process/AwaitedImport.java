@@ -48,14 +48,16 @@ final class AwaitedImport {
     static void take(NodeDirectory directory, int node, ClusterMap map) throws IOException {
         if (Files.notExists(directory.awaitedImport())) return;
         Location location = Objects.requireNonNull(map.archive()).from(directory.root());
-        LOG.info("This node serves nothing until `payledger import finish` has run. It copies the import from {}", location);
+        LOG.info("This node serves nothing until `payledger import finish` has run. It copies the import from {}",
+                location);
         try (ObjectStore store = location.open(); ExecutorService threads = Executors.newCachedThreadPool()) {
             new AwaitedImport(directory, node, map, store).await(threads);
         } catch (InterruptedException _) {
             throw new InterruptedIOException("interrupted while waiting for the import");
         }
         Disk.syncTree(directory.consensus());
-        for (int shard : map.shardsOn(node)) Disk.deleteTree(directory.archiveCopy(shard));
+        for (int shard : map.shardsOn(node))
+            Disk.deleteTree(directory.archiveCopy(shard));
         Files.delete(directory.awaitedImport());
         Disk.sync(directory.data());
     }
@@ -78,14 +80,17 @@ final class AwaitedImport {
         if (states == null || (finished.isEmpty() && states.equals(copied))) return false;
         AllAtOnce.runToTheEnd(map.shardsOn(node), threads, shard -> {
             // A node with no log of a shard that has run has lost its disk, and must catch up as any such node does.
-            if (Consensus.hasLog(directory.consensus(), shard) || (finished.isPresent() && imported.hasRun(shard))) return false;
+            if (Consensus.hasLog(directory.consensus(), shard) || (finished.isPresent() && imported.hasRun(shard)))
+                return false;
             Path state = directory.archiveCopy(shard);
             imported.filesOf(shard).update(state, states.manifests().get(shard));
             if (finished.isPresent()) Consensus.found(directory.consensus(), shard, node, map.holdersOf(shard), state);
             return true;
         });
         copied = states;
-        LOG.info(finished.isPresent() ? "The import has finished with file {}" : "The import has been copied up to file {}", states.file());
+        LOG.info(finished.isPresent()
+                ? "The import has finished with file {}"
+                : "The import has been copied up to file {}", states.file());
         return finished.isPresent();
     }
 }

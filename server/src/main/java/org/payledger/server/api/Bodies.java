@@ -1,7 +1,7 @@
 package org.payledger.server.api;
 
-import java.util.List;
 import java.util.Arrays;
+import java.util.List;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.Accounts;
 import org.payledger.ledger.model.Ids;
@@ -39,7 +39,8 @@ public final class Bodies {
             case "transaction" -> Orders.LEGS.read(body, "", ids);
             case "reversal" -> Orders.REVERSAL.read(body, "", ids);
             case "refund" -> Orders.REFUND.read(body, "", ids);
-            case "update" -> Orders.update(body.only("account", "status", "metadata", "reference"), Syntax.account(body, "account"));
+            case "update" ->
+                Orders.update(body.only("account", "status", "metadata", "reference"), Syntax.account(body, "account"));
             default -> throw new IllegalArgumentException(kind);
         };
         if (Precedents.areNeeded(order)) throw Problem.invalid("each currency " + Syntax.CURRENCY_RULE);
@@ -79,7 +80,8 @@ public final class Bodies {
         String code = fields.string(name);
         return Arrays.stream(Refusal.Reason.values()).filter(reason -> Documents.word(reason).equals(code)).findAny()
                 .map(Refusal::of)
-                .orElseThrow(() -> fields.invalid(name, "must be the code of one of the API's refusals, such as insufficient_funds"));
+                .orElseThrow(() -> fields.invalid(name,
+                        "must be the code of one of the API's refusals, such as insufficient_funds"));
     }
 
     public static String describe(Refusal refusal) {

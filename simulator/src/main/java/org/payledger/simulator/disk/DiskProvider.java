@@ -92,7 +92,8 @@ final class DiskProvider extends FileSystemProvider {
     }
 
     @Override
-    public synchronized FileChannel newFileChannel(Path path, Set<? extends OpenOption> options, FileAttribute<?>... attributes)
+    public synchronized FileChannel newFileChannel(Path path, Set<? extends OpenOption> options,
+            FileAttribute<?>... attributes)
             throws IOException {
         boolean writes = options.contains(StandardOpenOption.WRITE) || options.contains(StandardOpenOption.APPEND);
         if (writes && (options.contains(StandardOpenOption.CREATE_NEW)
@@ -173,7 +174,8 @@ final class DiskProvider extends FileSystemProvider {
     }
 
     @Override
-    public synchronized <A extends BasicFileAttributes> A readAttributes(Path path, Class<A> type, LinkOption... options)
+    public synchronized <A extends BasicFileAttributes> A readAttributes(Path path, Class<A> type,
+            LinkOption... options)
             throws IOException {
         if (!type.equals(BasicFileAttributes.class)) throw new UnsupportedOperationException(type.getName());
         return type.cast(new Attributes(disk.get(path)));

@@ -31,10 +31,12 @@ class AwaitedImportTest {
 
     AwaitedImportTest(@TempDir Path root) throws IOException {
         move = Move.begin(root, 1, 2);
-        move.write(1, """
-                {'id':'a','time':'2025-03-01T09:00:00Z','account':{'id':'ann','kind':'customer','currency':'USD','opening_balance':7}}
-                {'balance':{'account':'ann','amount':7}}
-                {'end':{'records':1}}""").finishWell(1);
+        move.write(1,
+                """
+                        {'id':'a','time':'2025-03-01T09:00:00Z','account':{'id':'ann','kind':'customer','currency':'USD','opening_balance':7}}
+                        {'balance':{'account':'ann','amount':7}}
+                        {'end':{'records':1}}""")
+                .finishWell(1);
         map = Maps.read(new ClusterDirectory(move.dir()).mapFile());
         Disk.createDirectories(nodeOn(disk.root()).data());
         Disk.replace(nodeOn(disk.root()).awaitedImport(), new byte[0]);
@@ -51,7 +53,8 @@ class AwaitedImportTest {
         List<String> undisturbed = take(disk.root());
         assertThat(undisturbed).hasSizeGreaterThan(6);
         assertThat(images).hasSizeGreaterThan(100);
-        for (Path image : images) assertThat(take(image)).isEqualTo(undisturbed);
+        for (Path image : images)
+            assertThat(take(image)).isEqualTo(undisturbed);
     }
 
     @Test
@@ -69,10 +72,12 @@ class AwaitedImportTest {
         NodeDirectory node = nodeOn(root);
         AwaitedImport.take(node, 0, map);
         assertThat(Disk.list(node.data())).containsExactly(node.consensus());
-        for (int shard = 0; shard < 2; shard++) assertThat(Consensus.hasLog(node.consensus(), shard)).isTrue();
+        for (int shard = 0; shard < 2; shard++)
+            assertThat(Consensus.hasLog(node.consensus(), shard)).isTrue();
         List<String> files = new ArrayList<>();
         for (Path file : Disk.filesUnder(node.consensus())) {
-            if (file.toString().matches(".*\\.(run|manifest)")) files.add(file.getFileName() + " " + Arrays.hashCode(Files.readAllBytes(file)));
+            if (file.toString().matches(".*\\.(run|manifest)"))
+                files.add(file.getFileName() + " " + Arrays.hashCode(Files.readAllBytes(file)));
         }
         return files;
     }

@@ -61,7 +61,8 @@ public record TestCluster(LocalCluster nodes) implements AutoCloseable {
     /** Starts a cluster whose nodes may wait for an import, with more lines for their {@code jvm.options}. */
     public static TestCluster startWithoutWaiting(Path dir, String options) throws IOException {
         LocalCluster cluster = withOptions(dir, options);
-        for (int node : cluster.nodes()) cluster.start(node);
+        for (int node : cluster.nodes())
+            cluster.start(node);
         return new TestCluster(cluster);
     }
 

@@ -99,7 +99,8 @@ class BadExportTest {
     @Test
     void repeatsAndTheHabitsOfWindowsChangeNothing() throws IOException {
         Move move = Move.begin(root, 1, 2).write(1, FIRST + GOOD);
-        move.write(2, "\uFEFF" + (FIRST.replace("':", "' : ") + "\n" + GOOD.replace("03-02", "03-04") + CHECKS).replace("\n", "\r\n").strip());
+        move.write(2, "\uFEFF" + (FIRST.replace("':", "' : ") + "\n" + GOOD.replace("03-02", "03-04") + CHECKS)
+                .replace("\n", "\r\n").strip());
         move.finishWell(2);
         assertThat(move.commit().tally().records()).isEqualTo(4);
     }
@@ -108,7 +109,8 @@ class BadExportTest {
     void aKeyMayBeUsedAgainOnceItsLifeHasEnded() throws IOException {
         Move move = Move.begin(root, 1, 3);
         String again = GOOD.replace("t1", "t2").replace("'top-up'", "'order-1'");
-        assertThat(move.write(1, FIRST + again.replace("03-02T09:00", "04-02T09:00")).refusalOf(1)).contains("the same key");
+        assertThat(move.write(1, FIRST + again.replace("03-02T09:00", "04-02T09:00")).refusalOf(1))
+                .contains("the same key");
         move.write(1, FIRST + again.replace("03-02T09:00", "04-02T09:02") + CHECKS).finishWell(1);
     }
 
@@ -119,10 +121,11 @@ class BadExportTest {
         assertThat(move.refusalOf(2)).contains("is not an 'end'");
         assertThat(move.write(3, "{'end':{'records':4}}").refusalOf(3)).contains("have none: ann.");
         // Its balance is the one that was checked, but it has had entries since.
-        move.write(4, CHECKS + """
-                {'id':'t2','time':'2025-03-03T09:00:00Z','transfer':{'from':'shop','to':'funding:USD','amount':5,'currency':'USD'}}
-                {'id':'v2','time':'2025-03-03T09:00:00Z','reversal':{'transaction':'t2'}}
-                {'end':{'records':6}}""");
+        move.write(4,
+                CHECKS + """
+                        {'id':'t2','time':'2025-03-03T09:00:00Z','transfer':{'from':'shop','to':'funding:USD','amount':5,'currency':'USD'}}
+                        {'id':'v2','time':'2025-03-03T09:00:00Z','reversal':{'transaction':'t2'}}
+                        {'end':{'records':6}}""");
         assertThat(move.refusalOf(4)).contains("have none: shop.");
         move.write(5, """
                 {'id':'a3','time':'2025-03-03T09:00:00Z','account':{'id':'idle','kind':'customer','currency':'USD'}}
@@ -151,7 +154,8 @@ class BadExportTest {
         move.finishWell(1);
         assertThat(move.finish(2)).extracting(TestCluster.Run::status).isEqualTo(2);
         assertThat(command(move, "key", "late", "--role", "payments").err()).contains("the import has finished");
-        assertThat(command(move, "run", "--from", move.export().toString(), "--work", root.resolve("anew").toString()).err())
+        assertThat(command(move, "run", "--from", move.export().toString(), "--work", root.resolve("anew").toString())
+                .err())
                 .contains("has finished already");
     }
 
@@ -160,11 +164,13 @@ class BadExportTest {
         Move move = Move.begin(root.resolve("one"), 1, 1);
         Move other = Move.begin(root.resolve("other"), 1, 1);
         Files.createDirectories(root.resolve("home/ids"));
-        assertThat(command(move, "run", "--from", move.export().toString(), "--work", root.resolve("home").toString()).err())
+        assertThat(command(move, "run", "--from", move.export().toString(), "--work", root.resolve("home").toString())
+                .err())
                 .contains("holds other files");
         assertThat(command(move, "run", "--from", move.export().toString(), "--work", other.work().toString()).err())
                 .contains("an import into another cluster");
-        assertThat(TestCluster.command("init", "--import", "--dir", root.resolve("bare").toString(), "127.0.0.1:7400").err())
+        assertThat(TestCluster.command("init", "--import", "--dir", root.resolve("bare").toString(), "127.0.0.1:7400")
+                .err())
                 .contains("--import needs --archive");
     }
 

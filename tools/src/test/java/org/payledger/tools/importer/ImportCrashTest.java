@@ -43,7 +43,8 @@ class ImportCrashTest {
         Move move = Move.begin(root, 1, 2);
         Instant start = Instant.parse("2025-01-01T00:00:00Z");
         var books = new OldBooks(7, start);
-        for (int file = 1; file <= FILES; file++) move.write(file, books.export(60, start.plus(Duration.ofDays(20L * file))));
+        for (int file = 1; file <= FILES; file++)
+            move.write(file, books.export(60, start.plus(Duration.ofDays(20L * file))));
 
         var disk = new SimulatedDisk(new SplittableRandom(1), () -> false);
         var work = new WorkDirectory(disk.root().resolve("work"));
@@ -55,7 +56,8 @@ class ImportCrashTest {
             changes++;
             if (isOfAStore && changes % STRIDE != 0) return true;
             String moment = " before change " + changes + ", " + change + " " + path;
-            if (STRIDE == 1 || changes % 2 == 0) images.add(new Image("a power loss" + moment, disk.afterPowerLoss(disk.root())));
+            if (STRIDE == 1 || changes % 2 == 0)
+                images.add(new Image("a power loss" + moment, disk.afterPowerLoss(disk.root())));
             if (STRIDE == 1 || changes % 2 == 1) {
                 var killed = new SimulatedDisk(new SplittableRandom(1), () -> false);
                 killed.rewind(disk.snapshot());
@@ -83,17 +85,20 @@ class ImportCrashTest {
     private static void finish(Move move, Path root) throws IOException, InterruptedException {
         var work = new WorkDirectory(root.resolve("work"));
         try (NewCluster cluster = clusterOn(move, root);
-                var importer = new Importer(cluster, work, work.commit().orElseThrow(), new ProgressReport(new PrintWriter(Writer.nullWriter())))) {
+                var importer = new Importer(cluster, work, work.commit().orElseThrow(),
+                        new ProgressReport(new PrintWriter(Writer.nullWriter())))) {
             assertThat(importer.run(() -> false)).isPresent();
         }
     }
 
     private static Result resultIn(Move move, Path root) throws IOException {
         List<String> ids = new ArrayList<>();
-        for (Path file : Disk.list(root.resolve("work/ids"))) ids.add(Files.readString(file));
+        for (Path file : Disk.list(root.resolve("work/ids")))
+            ids.add(Files.readString(file));
         assertThat(ids).hasSize(FILES);
         try (NewCluster cluster = clusterOn(move, root)) {
-            return new Result(Move.ofFinalShards(cluster.imported(), cluster.map(), root.resolve("node"), Shard::digest), ids);
+            return new Result(
+                    Move.ofFinalShards(cluster.imported(), cluster.map(), root.resolve("node"), Shard::digest), ids);
         }
     }
 
@@ -101,7 +106,8 @@ class ImportCrashTest {
         Disk.createDirectories(root.resolve("archive"));
         try (NewCluster real = NewCluster.open(move.dir())) {
             return new NewCluster(real.directory(), real.map(),
-                    new ImportedStates(new ClusterArchive(new DirectoryStore(root.resolve("archive")), real.map().cluster())));
+                    new ImportedStates(
+                            new ClusterArchive(new DirectoryStore(root.resolve("archive")), real.map().cluster())));
         }
     }
 }

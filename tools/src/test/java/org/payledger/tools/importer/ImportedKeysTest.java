@@ -11,15 +11,15 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.payledger.codec.Decoder;
+import org.payledger.codec.Encoder;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Frames;
+import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.shard.state.Stopwatch;
-import org.payledger.codec.Encoder;
-import org.payledger.ledger.protocol.Query;
 
 /** How long an imported shard keeps the old keys, as its stopwatch runs on. */
 class ImportedKeysTest {
@@ -31,28 +31,32 @@ class ImportedKeysTest {
         List<Integer> ages = List.of(33, 31, 0);
         var lines = new StringBuilder();
         for (int age : ages)
-            lines.append("{'id':'%1$d','time':'%2$s','key':'aged-%1$d','answered':{}}\n".formatted(age, end.minus(Duration.ofDays(age))));
+            lines.append("{'id':'%1$d','time':'%2$s','key':'aged-%1$d','answered':{}}\n".formatted(age,
+                    end.minus(Duration.ofDays(age))));
         Move.begin(root, 1, 1).write(1, lines + "{'end':{'records':3}}").finishWell(1);
 
         try (NewCluster cluster = NewCluster.open(new Move(root).dir())) {
-            List<List<Integer>> kept = Move.ofFinalShards(cluster.imported(), cluster.map(), root.resolve("node"), shard -> {
-                List<List<Integer>> seen = new ArrayList<>();
-                long start = shard.clock();
-                for (long hour = 0; hour <= 33 * 24; hour++) {
-                    var horizon = (Reply.Horizon) replyIn(shard.read(frameOf(new Query.Horizon())));
-                    shard.begin(start + hour * HOUR_MICROS, new Stopwatch(2, hour * HOUR_MICROS));
-                    apply(shard, new Command.ForgetKeys(horizon.own()));
-                    shard.end();
-                    if (hour == 31 * 24 || hour == 33 * 24) seen.add(ages.stream().filter(age -> isKept(shard, "aged-" + age)).toList());
-                }
-                return seen;
-            }).getFirst();
+            List<List<Integer>> kept = Move
+                    .ofFinalShards(cluster.imported(), cluster.map(), root.resolve("node"), shard -> {
+                        List<List<Integer>> seen = new ArrayList<>();
+                        long start = shard.clock();
+                        for (long hour = 0; hour <= 33 * 24; hour++) {
+                            var horizon = (Reply.Horizon) replyIn(shard.read(frameOf(new Query.Horizon())));
+                            shard.begin(start + hour * HOUR_MICROS, new Stopwatch(2, hour * HOUR_MICROS));
+                            apply(shard, new Command.ForgetKeys(horizon.own()));
+                            shard.end();
+                            if (hour == 31 * 24 || hour == 33 * 24)
+                                seen.add(ages.stream().filter(age -> isKept(shard, "aged-" + age)).toList());
+                        }
+                        return seen;
+                    }).getFirst();
             assertThat(kept).containsExactly(List.of(31, 0), List.of());
         }
     }
 
     private static boolean isKept(Shard shard, String key) {
-        return replyIn(shard.read(frameOf(new Query.ClaimOf(KeyHash.of(Hashes.sha256(), key).prefix())))) instanceof Reply.KeyClaim;
+        return replyIn(shard
+                .read(frameOf(new Query.ClaimOf(KeyHash.of(Hashes.sha256(), key).prefix())))) instanceof Reply.KeyClaim;
     }
 
     private static void apply(Shard shard, Command command) {

@@ -30,10 +30,12 @@ public record Move(Path root) {
     public static Move begin(Path root, int nodes, int shards, String... options) throws IOException {
         var move = new Move(root);
         Files.createDirectories(move.export());
-        List<String> line = new ArrayList<>(List.of("init", "--import", "--dir", move.dir().toString(), "--shards", "" + shards,
-                "--archive", move.archive().toString()));
+        List<String> line = new ArrayList<>(
+                List.of("init", "--import", "--dir", move.dir().toString(), "--shards", "" + shards,
+                        "--archive", move.archive().toString()));
         line.addAll(List.of(options));
-        for (int node = 0; node < nodes; node++) line.add("127.0.0.1:" + LocalCluster.freePorts(2));
+        for (int node = 0; node < nodes; node++)
+            line.add("127.0.0.1:" + LocalCluster.freePorts(2));
         TestCluster.Run init = TestCluster.command(line.toArray(String[]::new));
         assertThat(init.status()).as("%s", init).isZero();
         try (NewCluster cluster = NewCluster.open(move.dir())) {
@@ -62,14 +64,16 @@ public record Move(Path root) {
 
     /** Write single quotes for double ones. */
     public Move write(int file, String lines) throws IOException {
-        Files.move(Files.writeString(export().resolve("draft"), lines.replace('\'', '"')), export().resolve(file + ".jsonl"),
+        Files.move(Files.writeString(export().resolve("draft"), lines.replace('\'', '"')),
+                export().resolve(file + ".jsonl"),
                 StandardCopyOption.ATOMIC_MOVE);
         return this;
     }
 
     public TestCluster.Run finish(int file, String... options) {
         return TestCluster.command(Stream.concat(
-                Stream.of("import", "finish", "--dir", dir().toString(), "--work", work().toString(), "--file", "" + file),
+                Stream.of("import", "finish", "--dir", dir().toString(), "--work", work().toString(), "--file",
+                        "" + file),
                 Stream.of(options)).toArray(String[]::new));
     }
 
@@ -105,14 +109,18 @@ public record Move(Path root) {
 
     /** Starts {@code import run} as a process of its own. */
     Process startBuilder() throws IOException {
-        return new ProcessBuilder(Path.of(System.getProperty("java.home"), "bin", "java").toString(), "-Xmx256m", "-XX:TieredStopAtLevel=1",
-                "--enable-native-access=ALL-UNNAMED", "-cp", System.getProperty("java.class.path"), "org.payledger.tools.Main", "import", "run",
-                "--dir", dir().toString(), "--from", export().toString(), "--work", work().toString()).redirectErrorStream(true)
+        return new ProcessBuilder(Path.of(System.getProperty("java.home"), "bin", "java").toString(), "-Xmx256m",
+                "-XX:TieredStopAtLevel=1",
+                "--enable-native-access=ALL-UNNAMED", "-cp", System.getProperty("java.class.path"),
+                "org.payledger.tools.Main", "import", "run",
+                "--dir", dir().toString(), "--from", export().toString(), "--work", work().toString())
+                .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(root.resolve("builder.log").toFile())).start();
     }
 
     /** Opens each final state as a node would, in a scratch directory. */
-    static <T> List<T> ofFinalShards(ImportedStates imported, ClusterMap map, Path scratch, Function<Shard, T> look) throws IOException {
+    static <T> List<T> ofFinalShards(ImportedStates imported, ClusterMap map, Path scratch, Function<Shard, T> look)
+            throws IOException {
         List<T> seen = new ArrayList<>();
         for (String manifest : imported.finished().orElseThrow().manifests()) {
             Disk.deleteTree(scratch);

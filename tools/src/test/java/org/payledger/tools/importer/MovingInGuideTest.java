@@ -76,7 +76,8 @@ class MovingInGuideTest {
             // This commits after a later transaction has been exported.
             Process late = old.start(List.of("psql", "-XqAt", "-v", "ON_ERROR_STOP=1"));
             try (OutputStream session = late.getOutputStream()) {
-                session.write("BEGIN; SELECT post('transfer', 'late', 'bob', 'idle', 40, 0, NULL, NULL);\n".getBytes(UTF_8));
+                session.write(
+                        "BEGIN; SELECT post('transfer', 'late', 'bob', 'idle', 40, 0, NULL, NULL);\n".getBytes(UTF_8));
                 session.flush();
                 assertThat(late.inputReader().readLine()).matches("[0-9]+");
                 old.sql("""
@@ -100,14 +101,16 @@ class MovingInGuideTest {
             assertThat(ledger.pay("last", new NewPayment("ann", "shop", 700, 21, "USD")).join())
                     .isInstanceOfSatisfying(Outcome.Applied.class, applied -> assertThat(applied.replayed()).isTrue());
             assertThat(ledger.firstAnswer("a \"quoted\" \\ key").orElseThrow().status()).isEqualTo(402);
-            assertThat(ledger.paymentsWithCharge("ch_364")).singleElement().extracting(Payment::amountRefunded).isEqualTo(300L);
+            assertThat(ledger.paymentsWithCharge("ch_364")).singleElement().extracting(Payment::amountRefunded)
+                    .isEqualTo(300L);
             assertThat(ledger.openExceptions()).isEmpty();
             cluster.run("verify");
         }
     }
 
     private static List<String> blocks(String language) throws IOException {
-        return Pattern.compile("```" + language + "\n(.*?)```", Pattern.DOTALL).matcher(Files.readString(GUIDE)).results()
+        return Pattern.compile("```" + language + "\n(.*?)```", Pattern.DOTALL).matcher(Files.readString(GUIDE))
+                .results()
                 .map(block -> block.group(1)).toList();
     }
 
@@ -118,7 +121,8 @@ class MovingInGuideTest {
 
         Postgres(Path parent) throws IOException, InterruptedException {
             Files.setPosixFilePermissions(parent, PosixFilePermissions.fromString("rwx--x--x"));
-            home = Files.setPosixFilePermissions(Files.createDirectory(parent.resolve("postgres")), PosixFilePermissions.fromString("rwxrwxrwx"));
+            home = Files.setPosixFilePermissions(Files.createDirectory(parent.resolve("postgres")),
+                    PosixFilePermissions.fromString("rwxrwxrwx"));
             asServer("initdb", "--no-sync", "--auth=trust", "--username=postgres", "--encoding=UTF8", "--no-locale");
             asServer("pg_ctl", "start", "--wait", "--log=log", "-o", "-c listen_addresses= -c fsync=off -k " + home);
         }
@@ -130,7 +134,8 @@ class MovingInGuideTest {
         Process start(List<String> command) throws IOException {
             var builder = new ProcessBuilder(command).directory(home.toFile()).redirectErrorStream(true);
             builder.environment().keySet().removeIf(name -> name.startsWith("PG"));
-            builder.environment().putAll(Map.of("PGHOST", home.toString(), "PGPORT", "5432", "PGUSER", "postgres", "PGDATA", home.resolve("data").toString()));
+            builder.environment().putAll(Map.of("PGHOST", home.toString(), "PGPORT", "5432", "PGUSER", "postgres",
+                    "PGDATA", home.resolve("data").toString()));
             return builder.start();
         }
 
@@ -156,7 +161,8 @@ class MovingInGuideTest {
         /** PostgreSQL does not run as root, so root runs it as the user that its package has made. */
         private void asServer(String program, String... arguments) throws IOException, InterruptedException {
             List<String> command = new ArrayList<>();
-            if (System.getProperty("user.name").equals("root")) command.addAll(List.of("setpriv", "--reuid=postgres", "--regid=postgres", "--init-groups"));
+            if (System.getProperty("user.name").equals("root"))
+                command.addAll(List.of("setpriv", "--reuid=postgres", "--regid=postgres", "--init-groups"));
             command.add(programs.resolve(program).toString());
             command.addAll(List.of(arguments));
             run(command, "");

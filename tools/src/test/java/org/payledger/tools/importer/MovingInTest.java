@@ -48,7 +48,8 @@ class MovingInTest {
     @Test
     void theLedgerIsTheOldOneAfterKillsAGrowthAndAForcedQuorum() throws Exception {
         Move move = Move.begin(root, 3, 2);
-        String checkout = TestCluster.keyIn(TestCluster.command("import", "key", "checkout", "--role", "payments", "--dir", move.dir().toString()).out());
+        String checkout = TestCluster.keyIn(TestCluster
+                .command("import", "key", "checkout", "--role", "payments", "--dir", move.dir().toString()).out());
         StripeStandIn.serve(move.dir());
         try (TestCluster cluster = TestCluster.startWithoutWaiting(move.dir(), "")) {
             LocalCluster nodes = cluster.nodes();
@@ -56,10 +57,12 @@ class MovingInTest {
             try {
                 await(() -> Files.readString(nodes.log(1)).contains("copied up to file 1"));
                 URI waiting = nodes.urls().get(1);
-                assertThatThrownBy(() -> new Socket(waiting.getHost(), waiting.getPort()).close()).isInstanceOf(ConnectException.class);
+                assertThatThrownBy(() -> new Socket(waiting.getHost(), waiting.getPort()).close())
+                        .isInstanceOf(ConnectException.class);
                 copy(nodes.directory(1).data(), root.resolve("old-disk"));
                 move.write(2, books.export(200, daysAgo(10)));
-                await(() -> Files.exists(move.work().resolve("ids-2.draft")) || Files.exists(move.work().resolve("ids/2.jsonl")));
+                await(() -> Files.exists(move.work().resolve("ids-2.draft"))
+                        || Files.exists(move.work().resolve("ids/2.jsonl")));
                 builder.destroyForcibly().waitFor();
                 nodes.kill(2);
                 builder = move.startBuilder();
@@ -98,7 +101,8 @@ class MovingInTest {
 
             nodes.kill(1);
             nodes.kill(2);
-            TestCluster.Run order = TestCluster.command("cluster", "force-quorum", "--dir", nodes.directory(0).root().toString(),
+            TestCluster.Run order = TestCluster.command("cluster", "force-quorum", "--dir",
+                    nodes.directory(0).root().toString(),
                     "--accept-data-loss", "--archive", move.archive().toString(), "0", "1", "2");
             assertThat(order.status()).as("%s", order).isZero();
             cluster.turnRootOn(TestCluster.keyIn(order.out()));
@@ -120,8 +124,11 @@ class MovingInTest {
             cluster.nodes().awaitReady();
             var old = new Comparison(books, move.newIds(), cluster);
             cutOver = old.ledger().snapshot().asOf();
-            cluster.awaitStatus(status -> Instant.parse(status.at("/archive/evicted_until").stringValue(Instant.EPOCH.toString())).isAfter(daysAgo(6)));
-            assertThat(Disk.list(Disk.list(move.archive()).getLast().resolve("shard-0"))).as("the volumes").hasSizeGreaterThan(3);
+            cluster.awaitStatus(
+                    status -> Instant.parse(status.at("/archive/evicted_until").stringValue(Instant.EPOCH.toString()))
+                            .isAfter(daysAgo(6)));
+            assertThat(Disk.list(Disk.list(move.archive()).getLast().resolve("shard-0"))).as("the volumes")
+                    .hasSizeGreaterThan(3);
             old.assertHistory();
 
             OldBooks.Sale sale = books.sales.stream().filter(each -> each.isConfirmed).findFirst().orElseThrow();
@@ -131,10 +138,13 @@ class MovingInTest {
             assertThat(old.ledger().payment(id).orElseThrow().amountRefunded()).isEqualTo(before + 7);
             cluster.run("verify", "--history");
             awaitArchive(cluster, old.ledger().snapshot().asOf());
-            cutOver = max(cutOver, Instant.parse(old.ledger().get("/v1/status").at("/archive/restorable_from").asString()));
-            assertThat(cutOver).as("the first time that can be restored").isBefore(old.ledger().firstAnswer("late").map(answer -> Instant.parse(answer.body().get("created").asString())).orElseThrow());
+            cutOver = max(cutOver,
+                    Instant.parse(old.ledger().get("/v1/status").at("/archive/restorable_from").asString()));
+            assertThat(cutOver).as("the first time that can be restored").isBefore(old.ledger().firstAnswer("late")
+                    .map(answer -> Instant.parse(answer.body().get("created").asString())).orElseThrow());
         }
-        try (TestCluster restored = restore("--from", move.archive().toString(), "--as-of", cutOver.toString(), "--archive", move.archive().toString())) {
+        try (TestCluster restored = restore("--from", move.archive().toString(), "--as-of", cutOver.toString(),
+                "--archive", move.archive().toString())) {
             var old = new Comparison(books, move.newIds(), restored);
             old.assertBalances();
             old.assertOldKeysPayNothing();
@@ -147,7 +157,8 @@ class MovingInTest {
         Move move = Move.begin(root, 1, 2).write(1, books.export(200, daysAgo(1)));
         TestCluster.Run rehearsal = move.finish(1, "--rehearse", root.resolve("trial").toString());
         assertThat(rehearsal.status()).as("%s", rehearsal).isZero();
-        try (NewCluster cluster = NewCluster.open(move.dir()); TestCluster copy = restore("--from", root.resolve("trial").toString())) {
+        try (NewCluster cluster = NewCluster.open(move.dir());
+                TestCluster copy = restore("--from", root.resolve("trial").toString())) {
             assertThat(cluster.imported().finished().map(ImportedStates.States::file)).isEmpty();
             new Comparison(books, move.newIds(), copy).assertBalances();
             copy.run("verify");
@@ -157,7 +168,8 @@ class MovingInTest {
     }
 
     private TestCluster restore(String... options) throws IOException, InterruptedException {
-        List<String> line = new ArrayList<>(List.of("restore", "--copy", "--dir", root.resolve("restored").toString(), "127.0.0.1:" + LocalCluster.freePorts(2)));
+        List<String> line = new ArrayList<>(List.of("restore", "--copy", "--dir", root.resolve("restored").toString(),
+                "127.0.0.1:" + LocalCluster.freePorts(2)));
         line.addAll(List.of(options));
         TestCluster.Run run = TestCluster.command(line.toArray(String[]::new));
         assertThat(run.status()).as("%s", run).isZero();
@@ -170,7 +182,8 @@ class MovingInTest {
         for (OldBooks.Sale sale : books.sales.stream().filter(each -> each.isByCard() && each.isConfirmed).toList()) {
             if (sale.refunds.isEmpty() && !sale.isDisputed && events.size() % 4 != 0) continue;
             events.add(chargeOf(sale));
-            sale.refunds.forEach((id, amount) -> events.add(event(sale, "refund.created", id, "'status':'succeeded','charge':'ch_%s','amount':%d".formatted(sale.id, amount))));
+            sale.refunds.forEach((id, amount) -> events.add(event(sale, "refund.created", id,
+                    "'status':'succeeded','charge':'ch_%s','amount':%d".formatted(sale.id, amount))));
             if (sale.isDisputed) {
                 events.add(event(sale, "charge.dispute.funds_withdrawn", "dp_" + sale.id,
                         "'status':'needs_response','charge':'ch_%1$s','amount':%2$d,'balance_transactions':[{'id':'txn_%1$s','amount':-%2$d,'currency':'usd'}]"
@@ -179,17 +192,20 @@ class MovingInTest {
         }
         Collections.shuffle(events, new Random(SEED));
         // The stand-in for Stripe has no charge to look up, so an event that comes before its charge's is listed until that has come.
-        for (String event : events) assertThat(cluster.sendFromStripe(event)).as(event).containsAnyOf("applied", "exception");
+        for (String event : events)
+            assertThat(cluster.sendFromStripe(event)).as(event).containsAnyOf("applied", "exception");
 
         LedgerClient ledger = cluster.client().build();
         OldBooks.Sale awaited = books.sales.stream().filter(each -> !each.isConfirmed).findFirst().orElseThrow();
         assertThat(cluster.sendFromStripe(chargeOf(awaited))).contains("applied");
-        assertThat(ledger.paymentsWithCharge("ch_" + awaited.id)).singleElement().extracting(Payment::status).isEqualTo(Payment.Status.SUCCEEDED);
+        assertThat(ledger.paymentsWithCharge("ch_" + awaited.id)).singleElement().extracting(Payment::status)
+                .isEqualTo(Payment.Status.SUCCEEDED);
         assertThat(ledger.openExceptions()).allMatch(open -> open.kind().equals("pending_too_long"));
     }
 
     private static String chargeOf(OldBooks.Sale sale) {
-        return event(sale, "charge.succeeded", "ch_" + sale.id, "'status':'succeeded','amount':%1$d,'captured':true,'amount_captured':%1$d".formatted(sale.amount));
+        return event(sale, "charge.succeeded", "ch_" + sale.id,
+                "'status':'succeeded','amount':%1$d,'captured':true,'amount_captured':%1$d".formatted(sale.amount));
     }
 
     private static String event(OldBooks.Sale sale, String type, String id, String fields) {
@@ -198,19 +214,24 @@ class MovingInTest {
     }
 
     private void assertNoLiveRequestOverdraws(LedgerClient ledger) {
-        List<Account> accounts = books.entries.keySet().stream().filter(id -> !id.contains(":")).map(id -> ledger.account(id).orElseThrow()).toList();
-        assertThat(accounts).anyMatch(account -> account.owed().signum() > 0).anyMatch(account -> account.available().signum() > 0);
+        List<Account> accounts = books.entries.keySet().stream().filter(id -> !id.contains(":"))
+                .map(id -> ledger.account(id).orElseThrow()).toList();
+        assertThat(accounts).anyMatch(account -> account.owed().signum() > 0)
+                .anyMatch(account -> account.available().signum() > 0);
         for (Account account : accounts) {
             long available = Math.max(0, account.available().longValueExact());
-            assertThat(ledger.transfer("over-" + account.id(), new NewTransfer(account.id(), OldBooks.FUNDING, available + 1, "USD")).join())
+            assertThat(ledger.transfer("over-" + account.id(),
+                    new NewTransfer(account.id(), OldBooks.FUNDING, available + 1, "USD")).join())
                     .as(account.id()).isInstanceOf(Outcome.Refused.class);
             if (available > 0 && account.status() == Account.Status.ACTIVE)
-                ledger.transfer("all-" + account.id(), new NewTransfer(account.id(), OldBooks.FUNDING, available, "USD")).join().orThrow();
+                ledger.transfer("all-" + account.id(),
+                        new NewTransfer(account.id(), OldBooks.FUNDING, available, "USD")).join().orThrow();
         }
     }
 
     private static void awaitArchive(TestCluster cluster, Instant time) throws InterruptedException {
-        cluster.awaitStatus(status -> Instant.parse(status.at("/archive/restorable_until").stringValue(Instant.EPOCH.toString())).isAfter(time));
+        cluster.awaitStatus(status -> Instant
+                .parse(status.at("/archive/restorable_until").stringValue(Instant.EPOCH.toString())).isAfter(time));
     }
 
     private static void copy(Path from, Path to) throws IOException {
@@ -222,7 +243,8 @@ class MovingInTest {
     }
 
     private static void await(Callable<Boolean> condition) throws Exception {
-        while (!condition.call()) Thread.sleep(5);
+        while (!condition.call())
+            Thread.sleep(5);
     }
 
     private static Instant max(Instant one, Instant other) {

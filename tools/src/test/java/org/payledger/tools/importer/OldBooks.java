@@ -72,7 +72,8 @@ final class OldBooks {
     String export(int steps, Instant until) {
         long stride = Math.max(1, Duration.between(now, until).toNanos() / 1000 / steps);
         for (int step = 0; step < steps; step++) {
-            if (step > 2 && random.nextBoolean()) now = min(until, now.plus(random.nextLong(4 * stride), ChronoUnit.MICROS));
+            if (step > 2 && random.nextBoolean())
+                now = min(until, now.plus(random.nextLong(4 * stride), ChronoUnit.MICROS));
             if (step == steps - 1) now = until.truncatedTo(ChronoUnit.MICROS);
             step();
         }
@@ -93,7 +94,8 @@ final class OldBooks {
     }
 
     long balanceAt(String account, Instant time) {
-        return entries.getOrDefault(account, List.of()).stream().filter(entry -> !entry.time.isAfter(time)).mapToLong(Posted::amount).sum();
+        return entries.getOrDefault(account, List.of()).stream().filter(entry -> !entry.time.isAfter(time))
+                .mapToLong(Posted::amount).sum();
     }
 
     private static Instant min(Instant one, Instant other) {
@@ -109,11 +111,15 @@ final class OldBooks {
         else if (draw < 22) transfer(any(merchants), FUNDING, 3 * amount);
         else if (draw < 28) transfer(any(customers), any(merchants), amount);
         else if (draw < 64 || sales.isEmpty()) sell(draw < 46 ? any(customers) : STRIPE, amount);
-        else if (draw < 88) follow(sales.get(Math.max(0, sales.size() - 1 - random.nextInt(draw % 2 == 0 ? 3 : sales.size()))));
+        else if (draw < 88)
+            follow(sales.get(Math.max(0, sales.size() - 1 - random.nextInt(draw % 2 == 0 ? 3 : sales.size()))));
         else if (draw < 91) adjust(amount);
         else if (draw < 94) reverse();
-        else if (draw < 96) request("update", "{'account':'%s','status':'%s'}".formatted(customers.getFirst(), draw == 94 ? "active" : "debits_blocked"), "");
-        else request("answered", draw < 98 ? "{'code':'insufficient_funds'}" : "{}", "");
+        else if (draw < 96)
+            request("update", "{'account':'%s','status':'%s'}".formatted(customers.getFirst(),
+                    draw == 94 ? "active" : "debits_blocked"), "");
+        else
+            request("answered", draw < 98 ? "{'code':'insufficient_funds'}" : "{}", "");
     }
 
     private void open(List<String> all, String kind, long balance) {
@@ -124,15 +130,19 @@ final class OldBooks {
     }
 
     private void transfer(String from, String to, long amount) {
-        String id = request("transfer", "{'from':'%s','to':'%s','amount':%d,'currency':'USD'}".formatted(from, to, amount), "");
+        String id = request("transfer",
+                "{'from':'%s','to':'%s','amount':%d,'currency':'USD'}".formatted(from, to, amount), "");
         reversible.put(id, post(Map.of(from, -amount, to, amount)));
     }
 
     private void adjust(long amount) {
         String from = any(merchants);
         String to = any(customers);
-        String id = request("transaction", ("{'legs':[{'account':'%s','currency':'USD','amount':%d},{'account':'%s','currency':'USD','amount':%d},"
-                + "{'account':'fees:USD','currency':'USD','amount':9}]}").formatted(from, -amount - 9, to, amount), "");
+        String id = request("transaction",
+                ("{'legs':[{'account':'%s','currency':'USD','amount':%d},{'account':'%s','currency':'USD','amount':%d},"
+                        + "{'account':'fees:USD','currency':'USD','amount':9}]}")
+                        .formatted(from, -amount - 9, to, amount),
+                "");
         reversible.put(id, post(Map.of(from, -amount - 9, to, amount, FEES, 9L)));
     }
 
@@ -158,7 +168,8 @@ final class OldBooks {
     }
 
     private void follow(Sale sale) {
-        String about = "'notification':{'payment':'%1$s','charge':'ch_%1$s','amount_captured':%2$d,".formatted(sale.id, sale.amount);
+        String about = "'notification':{'payment':'%1$s','charge':'ch_%1$s','amount_captured':%2$d,".formatted(sale.id,
+                sale.amount);
         long part = sale.amount / 4;
         if (!sale.isConfirmed) {
             record(about + "'type':'payment.succeeded'}");
@@ -187,12 +198,14 @@ final class OldBooks {
     private String record(String rest) {
         String id = "r" + records++;
         // An exporter may repeat itself.
-        for (int copies = random.nextInt(20) == 0 ? 2 : 1; copies > 0; copies--) line("{'id':'%s','time':'%s',%s}", id, now, rest);
+        for (int copies = random.nextInt(20) == 0 ? 2 : 1; copies > 0; copies--)
+            line("{'id':'%s','time':'%s',%s}", id, now, rest);
         return id;
     }
 
     private Map<String, Long> post(Map<String, Long> amounts) {
-        amounts.forEach((account, amount) -> entries.computeIfAbsent(account, _ -> new ArrayList<>()).add(new Posted(now, amount)));
+        amounts.forEach((account, amount) -> entries.computeIfAbsent(account, _ -> new ArrayList<>())
+                .add(new Posted(now, amount)));
         changed.addAll(amounts.keySet());
         return amounts;
     }

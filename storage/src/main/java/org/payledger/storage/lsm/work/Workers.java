@@ -29,7 +29,8 @@ public interface Workers {
             @Override
             public void repeat(LongSupplier step, BooleanSupplier hurried) {
                 threads.execute(() -> {
-                    for (long rest = 0; rest != DONE;) rest = step.getAsLong();
+                    for (long rest = 0; rest != DONE;)
+                        rest = step.getAsLong();
                 });
             }
 
