@@ -1,0 +1,52 @@
+# Moving in with history
+
+**Outcome:** one process builds the ledger offline, by the shards' ordinary commands at their true dates, and the nodes start only at
+the cut-over. The running ledger has no new mode, endpoint or kind of row.
+
+## The problem
+
+A model that tried the product as a new user would stayed on PostgreSQL, and its first reason was that old dates were refused. Old
+statements were empty, a year's fees landed on one day, and Stripe's disputes found no payment.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Records drive a running cluster's time | Any call drags a slower shard past its records. The audit, the archive and the clock guards would need a second mode. |
+| The tail is mirrored online | It needs both mechanisms, and misdates the tail. |
+| Records get an effective date | Statements, trial balances, exports and the audit would need a second time axis. |
+
+A model of two keys, two shards and three files had 235,541 states. No promise broke, and removing any of its 15 rules broke one.
+`BadExportTest`, `ImportCrashTest`, `AwaitedImportTest` and `MovingInTest` hold its counterexamples. A prototype, with one router and
+its indexes in memory, built 48,000 records a second on two cores. It could not resume, hand over or evict.
+
+## What the prototype had left open
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| Routing with an index on disk | Three steps for each batch: look up, apply, remember. Each shard keeps a share of the index. | One router would have 3 µs for a record's two or three look-ups. |
+| The key of a refund, whose fingerprint holds its payment's new id | The key's shard waits for that one payment. It always waits for an earlier record, so there is no cycle. | A made-up fingerprint would refuse the retry that names the new id. |
+| Whether every account was checked after its last entry | The sizes of an account's entries only add up, so one sum over the checks equals the journals' sum exactly then. | A set of unchecked accounts costs a write for each entry, and 60 million tombstones at the cut-over. |
+| Settling | A check has all of an account's parts in hand, so it brings the rights home. Only true debtors are left for `finish`. | Settling all at the end would visit everyone who was ever paid on another shard. |
+| A file that ends within one microsecond's records | After a resume, that run of the hash chain is hashed again from the journal. | Starting each file a microsecond later would change dates. |
+| `finish` while the builder runs | It leaves a request in the work directory, and takes the builder's place only if there is none. | Opening the stores again would be most of the pause. |
+| A `finish` that fails halfway | It first commits that it has decided, and from then on never refuses. | A write that failed may still arrive, after a refusal had let the old system reopen. |
+| Where the files wait | Among the cluster's own checkpoints, which then need not upload them again. | A folder of their own would leave the first hours with nothing to restore. |
+| A node's disk from before the cut-over | It does not found a shard that the archive shows to have run, and catches up as an empty disk does. | Its files may have been pruned, and it may have voted. |
+| The time of the final state | A microsecond after the last record | The builder's date would make a rerun differ, and one wrong clock would move ledger time for good. |
+
+## Wrong guesses
+
+- **The store's upkeep goes by ledger time.** It queues a job for each minute, and picks the next by going through the queue. Two years
+  made a million jobs for each shard, and picking took 92% of all samples. Four million records ran at 55,000 a second on four cores,
+  and their checkpoint had not ended after three minutes. `PacedStore` tells the store the time once for each batch, and the same files
+  then ran at 113,000 a second. Each figure is of one run.
+- **A cap of five days on an era would have stopped eviction.** An era starts with a seal, and after a quiet week it would have held only
+  that, and ended before no seal. The five days count from its second record.
+- **Equal times do not keep their order across shards.** The plan had said that they do. A statement merges shards by time, so the
+  guide says so. The model has no time, and needed no change.
+- **The builder's clock may be behind the exporter's.** A tail's latest record would be "in the future", so 5 s are allowed.
+
+## Figures
+
+FIGURES
