@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -143,7 +144,7 @@ final class Importer implements AutoCloseable {
     }
 
     private void apply(int file, NavigableMap<Integer, Stamp> listed) throws IOException, InterruptedException {
-        Stamp stamp = listed.get(file);
+        Stamp stamp = Objects.requireNonNull(listed.get(file));
         Stamp settled = stamp.ifSettled();
         long bytesLeft = listed.tailMap(file).values().stream().mapToLong(Stamp::bytes).sum();
         LedgerBuilder ledger = builder();

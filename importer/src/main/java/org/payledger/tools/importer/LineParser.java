@@ -103,7 +103,7 @@ final class LineParser {
                     fields.object("end").within("end").only("records").integer("records", 0, LARGEST_NUMBER));
         } else {
             Fields balance = fields.object("balance").within("balance").only(BALANCE_FIELDS);
-            batch.balances.add(new Batch.Balance(line, account(balance.string("account"), "balance"),
+            batch.balances.add(new Batch.Balance(line, accountId(balance.string("account"), "balance"),
                     balance.integer("amount", -LARGEST_NUMBER, LARGEST_NUMBER)));
         }
     }
@@ -143,36 +143,42 @@ final class LineParser {
     }
 
     private Body body(String kind, Fields fields, Fields given) {
-        switch (kind) {
-            case "account" -> {
-                AccountDefinition definition = Bodies.account(given);
-                DEFINITIONS.write(contents, definition);
-                return new Body.Account(definition);
-            }
-            case "notification" -> {
-                Notification notification = Bodies.notification(given);
-                if (notification.byKey())
-                    throw given.invalid("payment_key", "is not imported: give the payment's old id as 'payment'");
-                NOTICES.write(contents, notification.notice());
-                return new Body.Notification(notification.notice());
-            }
-            case "answered" -> {
-                var answered = new Body.Answered(given.only("code").has("code") ? Bodies.refusal(given, "code") : null);
-                contents.writeString(given.has("code") ? given.string("code") : "");
-                return answered;
-            }
-            default -> {
-                Order order = Bodies.order(kind, given, ids);
-                if (order instanceof Order.Transfer transfer && transfer.ifShort() == IfShort.MOVE_LESS)
-                    throw given.invalid("up_to", "is not imported: give the amount that was moved");
-                String awaits = fields.has("awaits") ? Bodies.id(fields, "awaits") : null;
-                byte[] encoded = ORDERS.encode(order);
-                contents.writeBytes(encoded);
-                contents.writeString(Objects.requireNonNullElse(awaits, ""));
-                return new Body.Request(order, order.subject() == null ? Fingerprints.of(sha256, order, encoded) : null,
-                        awaits);
-            }
-        }
+        return switch (kind) {
+            case "account" -> account(given);
+            case "notification" -> notification(given);
+            case "answered" -> answered(given.only("code"));
+            default ->
+                request(Bodies.order(kind, given, ids), fields.has("awaits") ? Bodies.id(fields, "awaits") : null);
+        };
+    }
+
+    private Body account(Fields given) {
+        AccountDefinition definition = Bodies.account(given);
+        DEFINITIONS.write(contents, definition);
+        return new Body.Account(definition);
+    }
+
+    private Body notification(Fields given) {
+        Notification notification = Bodies.notification(given);
+        if (notification.byKey())
+            throw given.invalid("payment_key", "is not imported: give the payment's old id as 'payment'");
+        NOTICES.write(contents, notification.notice());
+        return new Body.Notification(notification.notice());
+    }
+
+    private Body answered(Fields given) {
+        contents.writeString(given.has("code") ? given.string("code") : "");
+        return new Body.Answered(given.has("code") ? Bodies.refusal(given, "code") : null);
+    }
+
+    private Body request(Order order, @Nullable String awaits) {
+        if (order instanceof Order.Transfer transfer && transfer.ifShort() == IfShort.MOVE_LESS)
+            throw Problem.invalid("'transfer.up_to' is not imported: give the amount that was moved");
+        byte[] encoded = ORDERS.encode(order);
+        contents.writeBytes(encoded);
+        contents.writeString(Objects.requireNonNullElse(awaits, ""));
+        return new Body.Request(order, order.subject() == null ? Fingerprints.of(sha256, order, encoded) : null,
+                awaits);
     }
 
     /** Chooses the shard as a gateway would, and notes the accounts that it may have to open. */
@@ -237,7 +243,7 @@ final class LineParser {
         for (String name : names) {
             if (!seen.add(name)) throw given.invalid(name, "is repeated");
             entries.add(
-                    new Amount(account(name, "entries"), given.integer(name, -Checks.MAX_AMOUNT, Checks.MAX_AMOUNT)));
+                    new Amount(accountId(name, "entries"), given.integer(name, -Checks.MAX_AMOUNT, Checks.MAX_AMOUNT)));
         }
         long sum = entries.stream().mapToLong(Amount::amount).sum();
         if (sum != 0) throw Problem.invalid("'entries' must sum to zero, and sum to " + sum);
@@ -245,7 +251,7 @@ final class LineParser {
         return entries;
     }
 
-    private static String account(String id, String field) {
+    private static String accountId(String id, String field) {
         if (Accounts.isOwed(id))
             throw Problem.invalid("'" + field + "' may not name an owed: account. Export a debt as a negative balance");
         if (!Bodies.isAccount(id))

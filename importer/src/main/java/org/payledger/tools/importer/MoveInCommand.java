@@ -83,7 +83,7 @@ public final class MoveInCommand {
         Answer answer;
         try (NewCluster cluster = NewCluster.open(dir)) {
             answer = ask(cluster, new WorkDirectory(root), request);
-        } catch (IOException | InterruptedException | RuntimeException e) {
+        } catch (IOException | InterruptedException | RuntimeException | Error e) {
             // Only a refusal lets the old system reopen, and an earlier request may have been carried out.
             throw new CommandFailure(CommandFailure.describe(e)
                     + (rehearsal == null

@@ -17,6 +17,7 @@ import org.payledger.server.archive.ClusterArchive;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Maps;
 import org.payledger.server.config.NodeDirectory;
+import org.payledger.server.objects.DirectoryStore;
 import org.payledger.simulator.disk.SimulatedDisk;
 import org.payledger.storage.files.Disk;
 import org.payledger.tools.cluster.ClusterDirectory;
@@ -59,7 +60,7 @@ class AwaitedImportTest {
 
     @Test
     void aShardThatHasRunIsNotFoundedAgain() throws IOException {
-        String shard = ClusterArchive.in(map.archive().from(move.dir()).open()).getFirst().folder() + "shard-1/";
+        String shard = new ClusterArchive(new DirectoryStore(move.archive()), map.cluster()).folder() + "shard-1/";
         Files.createDirectories(move.archive().resolve(shard).resolve("0-0-0-1"));
         NodeDirectory node = nodeOn(disk.root());
         AwaitedImport.take(node, 0, map);

@@ -1,5 +1,6 @@
 package org.payledger.tools.importer;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -132,7 +133,7 @@ class MovingInTest {
             old.assertHistory();
 
             OldBooks.Sale sale = books.sales.stream().filter(each -> each.isConfirmed).findFirst().orElseThrow();
-            String id = old.newIds().get(sale.id);
+            String id = requireNonNull(old.newIds().get(sale.id));
             long before = old.ledger().payment(id).orElseThrow().amountRefunded();
             old.ledger().refund("late", new NewRefund(id, 7, "re_late", Map.of(), null, true, null)).join().orThrow();
             assertThat(old.ledger().payment(id).orElseThrow().amountRefunded()).isEqualTo(before + 7);
@@ -216,10 +217,10 @@ class MovingInTest {
     private void assertNoLiveRequestOverdraws(LedgerClient ledger) {
         List<Account> accounts = books.entries.keySet().stream().filter(id -> !id.contains(":"))
                 .map(id -> ledger.account(id).orElseThrow()).toList();
-        assertThat(accounts).anyMatch(account -> account.owed().signum() > 0)
-                .anyMatch(account -> account.available().signum() > 0);
+        assertThat(accounts).anyMatch(account -> requireNonNull(account.owed()).signum() > 0)
+                .anyMatch(account -> requireNonNull(account.available()).signum() > 0);
         for (Account account : accounts) {
-            long available = Math.max(0, account.available().longValueExact());
+            long available = Math.max(0, requireNonNull(account.available()).longValueExact());
             assertThat(ledger.transfer("over-" + account.id(),
                     new NewTransfer(account.id(), OldBooks.FUNDING, available + 1, "USD")).join())
                     .as(account.id()).isInstanceOf(Outcome.Refused.class);

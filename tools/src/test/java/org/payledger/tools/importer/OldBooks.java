@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -150,7 +151,7 @@ final class OldBooks {
         if (reversible.isEmpty()) return;
         String id = any(List.copyOf(reversible.keySet()));
         request("reversal", "{'transaction':'%s'}".formatted(id), "");
-        reversible.remove(id).forEach((account, amount) -> post(Map.of(account, -amount)));
+        Objects.requireNonNull(reversible.remove(id)).forEach((account, amount) -> post(Map.of(account, -amount)));
     }
 
     private void sell(String payer, long amount) {
