@@ -46,7 +46,3 @@ its indexes in memory, built 48,000 records a second on two cores. It could not 
 - **Equal times do not keep their order across shards.** The plan had said that they do. A statement merges shards by time, so the
   guide says so. The model has no time, and needed no change.
 - **The builder's clock may be behind the exporter's.** A tail's latest record would be "in the future", so 5 s are allowed.
-
-## Figures
-
-FIGURES
