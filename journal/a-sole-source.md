@@ -21,6 +21,8 @@ Nothing is stored: a new leader or a restarted one checks again. A copy that has
 
 ## Waiting for it
 
+Since 0.8.0 a replica with [a standing proof](a-standing-proof.md) does not wait for the pass. The rest of this section holds for one without.
+
 Release 0.6.0 let answers wait for 1 s, or 20 s after a forced quorum, so a large shard served unchecked. They now wait for the whole check.
 
 - A follower that cannot read and one of another release used to abstain in the same words. They now differ, so a rolling upgrade never waits.

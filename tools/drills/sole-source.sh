@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
 # Times how long one shard makes no payment when a replica becomes its sole source: first when a second node dies beside a new
 # copy, and then when that copy is restarted and forced. Each node has one core and a heap of 1 GB. It ends by retrying every
-# payment of its own and checking their sum. Needs Linux, curl, jq, 6 ports from PORT (default 7400), and about 300 MB of disk for
+# payment of its own and checking their sum. Needs Linux, curl, jq, 6 ports from PORT (default 7400), and about 500 MB of disk for
 # each million payments.
 #
-#   [CUSTOMERS=1000000] [CORES="0 1 2 3"] [SCRATCH=DIR] [KEEP=DIR] tools/drills/sole-source.sh MILLIONS_OF_PAYMENTS
+#   [CUSTOMERS=1000000] [RATE=50000] [CORES="0 1 2 3"] [SCRATCH=DIR] [KEEP=DIR] tools/drills/sole-source.sh MILLIONS_OF_PAYMENTS
 set -euo pipefail
 
 payledger=${PAYLEDGER:-$(dirname "$0")/../../payledger}
