@@ -24,6 +24,7 @@ import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.shard.state.GuardedStore;
 import org.payledger.ledger.store.Table;
 import org.payledger.server.host.ShardHost;
 import org.payledger.simulator.Simulation;
@@ -194,7 +195,7 @@ final class DamagedStoreTest {
             byte[] key = {(byte) 255, (byte) i};
             Path target = disk.root().resolve("export-" + i);
             cluster.demand("one more run", host(leader).locally((_, store) -> {
-                store.put(Table.MARKS, key, row);
+                new GuardedStore(store).put(Table.MARKS, key, row);
                 return store.export(target);
             }).thenCompose(exported -> exported)::isDone);
         }

@@ -102,6 +102,7 @@ final class Invariants {
                         new Throwable("used here"));
         });
         Map<ShardHost, ReplicaStatus> seen = new HashMap<>();
+        Set<ShardHost> proved = new HashSet<>();
         var zones = new Zones(cluster);
         var regions = new RegionRules(diary);
         node.process.checkAfterEachTurn(() -> {
@@ -115,9 +116,12 @@ final class Invariants {
                         !String.valueOf(host.fitness().problem()).contains("contradict its journal") || hasWrongRows,
                         "Rows match the journal", () -> "node " + node.id + " shard " + host.number());
                 diary.require(
-                        host.isProved() || !status.caughtUp() || cluster.wasRecovered || cluster.plan.replicas() == 1
-                                || hasWrongRows,
+                        host.isProved() || !proved.contains(host) || !status.caughtUp() || hasWrongRows
+                                || !host.fitness().isTrusted(),
                         "A store keeps its proof", () -> "node " + node.id + " shard " + host.number());
+                if (host.isProved() && status.caughtUp()) proved.add(host);
+                else
+                    proved.remove(host);
                 cluster.confirmations.look(node.id, host, String.valueOf(host.fitness().problem()));
                 ReplicaStatus before = seen.put(host, status);
                 if (before != null && !status.equals(before)) changed(node, host, before, status);

@@ -2,11 +2,13 @@ package org.payledger.tools.verify;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.IdentityHashMap;
@@ -129,6 +131,38 @@ class VerifyTest {
                     heads.toString());
             assertThat(run.status()).isEqualTo(1);
             assertThat(run.out()).containsPattern("head +0 +the head of .* differs").doesNotContain("is correct");
+        }
+    }
+
+    @Test
+    void aForcedSurvivorSpendsNoBalanceThatWasForgedAfterItsProof() throws IOException, InterruptedException {
+        try (TestCluster cluster = TestCluster.start(scratch.resolve("cluster"), 3, 1)) {
+            LocalCluster nodes = cluster.nodes();
+            LedgerClient client = cluster.client().build();
+            for (String id : List.of("ann", "bob")) {
+                client.post("/v1/accounts",
+                        Map.of("id", id, "kind", "customer", "currency", "USD", "opening_balance", 900));
+            }
+            cluster.run("verify");
+            nodes.stop(2);
+            nodes.kill(0);
+            nodes.kill(1);
+            try (var files = Files.walk(nodes.directory(2).consensus())) {
+                assertThat(files).anyMatch(file -> file.getFileName().toString().contains("-proved-"));
+            }
+            forge(nodes.directory(2), record -> record, _ -> {}, store -> addToBalance(store, "bob", 5000));
+            nodes.start(2);
+            while (Files.readAllLines(nodes.log(2)).stream().filter(line -> line.contains("listens on")).count() < 2)
+                Thread.sleep(100);
+            cluster.turnRootOn(TestCluster.keyIn(TestCluster.command("cluster", "force-quorum", "--dir",
+                    nodes.directory(2).root().toString(), "--accept-data-loss", "--archive=none", "0").out()));
+
+            client.transfer("honest", new NewTransfer("ann", "funding:USD", 900, "USD")).join().orThrow();
+            LedgerClient impatient = cluster.client().timeout(Duration.ofSeconds(3)).build();
+            assertThatThrownBy(
+                    () -> impatient.transfer("forged", new NewTransfer("bob", "funding:USD", 5000, "USD")).join()
+                            .orThrow());
+            cluster.awaitStatus(status -> status.toString().contains("contradict its journal"));
         }
     }
 

@@ -57,6 +57,8 @@ public final class Proof implements ReplyVerifier.Fallback, FullCheck.Owner {
     private volatile @Nullable Wait latest;
     private volatile Company company = Company.CONFIRMS;
     private @Nullable FullCheck fullCheck;
+    /** The store's after the last entry, and whether it was proved then. */
+    private @Nullable Integrity seen;
     private boolean wasProved;
 
     /** @param isContested whether the audit has a finding, or another replica has lately had other digests or answers */
@@ -102,17 +104,19 @@ public final class Proof implements ReplyVerifier.Fallback, FullCheck.Owner {
         latest = null;
         if (fullCheck != null) fullCheck.cancel();
         fullCheck = null;
-        wasProved = state.isProved();
     }
 
     /** Sees to it that the store has a proof, and that its last checkpoint says so only if it has. Call it after each entry. */
     public void tend() {
-        if (state.isProved() != wasProved) {
+        Integrity integrity = state.integrity();
+        if (!integrity.equals(seen)) wasProved = integrity.faults() > 0 || integrity.isProved();
+        seen = integrity;
+        if (integrity.isProved() != wasProved) {
             wasProved = !wasProved;
             loop.execute(replica::checkpoint);
             if (!wasProved) {
                 LOG.warn("The rows of shard {} are in doubt, so all will be checked against its journal", shard);
-                beginAgain(state.integrity());
+                beginAgain(integrity);
             }
         }
         if (wasProved || !wrongRows.isEmpty()) return;

@@ -6,12 +6,14 @@ import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.payledger.consensus.Replica;
+import org.payledger.consensus.ReplicaStatus;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.shard.Shard;
@@ -28,6 +30,9 @@ final class ProofTest {
     private final Loop loop = simulation.machine(0).start(1).loops().first();
     private final Replica<?> replica = (Replica<?>) Proxy.newProxyInstance(Replica.class.getClassLoader(),
             new Class<?>[]{Replica.class}, (_, method, given) -> {
+                if (method.getName().equals("checkpoint")) return CompletableFuture.completedFuture(null);
+                if (method.getName().equals("status"))
+                    return new ReplicaStatus(ReplicaStatus.Phase.LEADING, 0, List.of(0, 1), 0, 0, null);
                 if (method.getName().equals("readLocal")) loop.schedule(10_000_000, (Runnable) given[0]);
                 return false;
             });
