@@ -1,5 +1,8 @@
 package org.payledger.server.cluster;
 
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -30,6 +33,27 @@ public record SlotMove(int from, int to, int target) {
         for (SlotMove move; (move = next(spread, shards, _ -> SlotMap.SLOTS).orElse(null)) != null;)
             spread = spread.assign(move.from, move.to, move.target);
         return spread;
+    }
+
+    /**
+     * For each of some shards with too many slots, all that it should give to its next target. They may be moved at the same time, and
+     * {@link #next} begins with the first.
+     */
+    static List<SlotMove> fromEachSource(SlotMap slots, int shards, int mostSources) {
+        Map<Integer, SlotMove> bySource = new LinkedHashMap<>();
+        SlotMap spread = slots;
+        while (bySource.size() < mostSources) {
+            SlotMove move = next(spread, shards, _ -> SlotMap.SLOTS).orElse(null);
+            if (move == null) break;
+            bySource.putIfAbsent(slots.shardOf(move.from), move);
+            spread = spread.assign(move.from, move.to, move.target);
+        }
+        return List.copyOf(bySource.values());
+    }
+
+    /** Its last slots, so that the rest stay one range. */
+    SlotMove limitedTo(int count) {
+        return new SlotMove(Math.max(from, to - count), to, target);
     }
 
     /**

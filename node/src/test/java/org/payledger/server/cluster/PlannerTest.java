@@ -178,6 +178,21 @@ class PlannerTest {
                 .isEqualTo(SlotMove.afterAll(SlotMap.even(from), to).ranges());
     }
 
+    @ParameterizedTest
+    @CsvSource({"3,4,100", "8,9,7", "3,12,64", "8,16,50", "20,21,16"})
+    void movesFromSeveralShardsAtOnceEndAsThoseInTurnDo(int from, int to, int limit) {
+        SlotMap slots = SlotMap.even(from);
+        assertThat(SlotMove.fromEachSource(slots, to, 8)).hasSize(Math.min(from, 8));
+        for (List<SlotMove> round; !(round = SlotMove.fromEachSource(slots, to, 8)).isEmpty();) {
+            SlotMap before = slots;
+            assertThat(round).map(move -> before.shardOf(move.from())).doesNotHaveDuplicates()
+                    .allMatch(source -> source < from);
+            for (SlotMove move : round)
+                slots = slots.assign(move.limitedTo(limit).from(), move.to(), move.target());
+        }
+        assertThat(slots.ranges()).isEqualTo(SlotMove.afterAll(SlotMap.even(from), to).ranges());
+    }
+
     private static void assertSound(ClusterMap map, int zones) {
         long zonesLeft = map.active().stream().map(Member::zone).distinct().count();
         for (Placement shard : map.placements()) {

@@ -4,8 +4,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -213,11 +215,15 @@ public final class SlotMover {
         return step.thenCompose(underWay -> underWay ? next.get() : completedFuture(false));
     }
 
+    /** The source reads each page while the target takes the one before. They are delivered in turn. */
     private CompletableFuture<Boolean> copy(Move move, Function<byte[], Query> query) {
-        return pages(cursor -> read(move, query.apply(cursor)).thenCompose(
-                reply -> reply instanceof Reply.Parcels page
-                        ? send(move, page.parcels()).thenApply(_ -> progress(page.cursor()))
-                        : completedFuture(reply)));
+        Deque<CompletableFuture<Reply>> ahead = new ArrayDeque<>();
+        return pages(
+                cursor -> (ahead.isEmpty() ? read(move, query.apply(cursor)) : ahead.remove()).thenCompose(reply -> {
+                    if (!(reply instanceof Reply.Parcels page)) return completedFuture(reply);
+                    if (page.cursor().length > 0) ahead.add(read(move, query.apply(page.cursor())));
+                    return send(move, page.parcels()).thenApply(_ -> progress(page.cursor()));
+                }));
     }
 
     private CompletableFuture<Reply> send(Move move, List<Parcel> parcels) {
