@@ -1,10 +1,11 @@
 #!/usr/bin/env bash
-# Times how a replica comes back under load: after an absence, with an empty disk, and with its copy interrupted. It uses three
+# Times how a replica comes back under load: after an absence, with an empty disk, and with its copy interrupted. It
+# can end with a restore from a backup. It uses three
 # nodes of one core each and one shard. It needs Linux, four cores, jq, and 450 bytes of disk under the current directory for each
 # payment. PAYLEDGER names another release's launcher. A round trip is added between all the nodes.
 #
 #   [CORES='0 1 2 3'] [PORT=7400] [RATE=1000] [AWAY_SECONDS=60] [ROUND_TRIP_MS=0] [PAYLEDGER=...] \
-#     tools/drills/catch-up.sh FILL_SECONDS away|empty|restart|leader...
+#     tools/drills/catch-up.sh FILL_SECONDS away|empty|restart|leader... [restore]
 set -euo pipefail
 
 root=$(cd "$(dirname "$0")/../.." && pwd)
@@ -83,6 +84,26 @@ scenario() {
   grep -m 1 'offered for' "$work/bench.log"
 }
 
+# Counts what the command and one new node read, until that node leads.
+restore() {
+  local began mb_read
+  store=$(megabytes "$work/cluster/node-0/data/stores")
+  "$payledger" backup --dir "$work/cluster" --to "$work/backup" >/dev/null 2>&1
+  for node in 0 1 2; do crash $node; done
+  rm -rf "$work/cluster"
+  began=$(now)
+  mb_read=$(
+    taskset -c "${cores[0]}" "$payledger" restore --from "$work/backup" --dir "$work/cluster" "127.0.0.1:$port" >/dev/null 2>&1
+    shell=$BASHPID
+    echo "$(awk '$1 == "rchar:" { print int($2 / 2^20) }' "/proc/$shell/io")"
+  )
+  sed -i '1s/{/{"tuning": {"warm_up_seconds": 0},/' "$work/cluster/node-0/node.json"
+  start 0
+  leader >/dev/null
+  echo "restore: leading after $(since "$began"), with a store of $store MB; the command read $mb_read MB, and the node" \
+    "$(awk '$1 == "rchar:" { print int($2 / 2^20) }' "/proc/${pid[0]}/io") MB"
+}
+
 "$payledger" init --dir "$work/cluster" --shards 1 --replicas 3 127.0.0.1:{$port,$((port + 2)),$((port + 4))} >/dev/null
 overrides='' routes=()
 if ((${ROUND_TRIP_MS:-0} > 0)); then
@@ -100,4 +121,6 @@ done
 leader >/dev/null
 (bench --payments-alone --batch 1000 --minimal --flat-out --customers 100000 --warm-up 0 --seconds "$1") >"$work/fill.log" 2>&1
 grep '^flat out' "$work/fill.log" | head -1
-for name in "${@:2}"; do scenario "$name"; done
+for name in "${@:2}"; do
+  if [[ $name == restore ]]; then restore; else scenario "$name"; fi
+done

@@ -18,6 +18,7 @@ import org.payledger.server.host.log.Batch;
 import org.payledger.server.objects.BadObject;
 import org.payledger.storage.DurableStore;
 import org.payledger.storage.Storage;
+import org.payledger.storage.files.CheckedFiles;
 import org.payledger.storage.files.Disk;
 
 /** Rebuilds one shard's state from a checkpoint and the log after it, in a directory of its own. */
@@ -28,6 +29,8 @@ final class Replay implements AutoCloseable {
 
     final DurableStore store;
     final Shard shard;
+    /** Those of the checkpoint that it began with. Its store's own checkpoints have links to most of them. */
+    final CheckedFiles checked;
 
     private final ShardArchive archive;
     private final Stretch stretch;
@@ -51,6 +54,7 @@ final class Replay implements AutoCloseable {
         String manifest = checkpoint.manifest();
         var shared = new SharedFiles(archive.store(), archive.files());
         if (manifest != null) shared.fetchAll(manifest, files, copied);
+        checked = CheckedFiles.in(files);
         store = Storage.create(MEMORY_BYTES, workshop.random().split()).open(work.resolve("store"));
         try {
             if (manifest != null) store.restore(files);

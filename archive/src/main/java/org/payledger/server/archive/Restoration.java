@@ -135,6 +135,7 @@ public record Restoration(String location, RestorePoint point, List<String> revo
                 }
             }
             replay.requireLeadersState();
+            replay.checked.saveIn(into);
             if (owners.length() > shards) {
                 throw new IOException("shard " + (owners.length() - 1) + " had slots at " + Times.format(timeMicros)
                         + ", and the restore would leave it out. Choose another time, with --as-of");

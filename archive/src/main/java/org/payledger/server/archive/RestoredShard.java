@@ -22,6 +22,7 @@ import org.payledger.server.auth.KeyTable;
 import org.payledger.server.auth.Rescue;
 import org.payledger.storage.DurableStore;
 import org.payledger.storage.Storage;
+import org.payledger.storage.files.CheckedFiles;
 import org.payledger.storage.files.Disk;
 
 /** Turns a backup's cut into the first state of a restored shard, before any node has seen it. */
@@ -67,8 +68,10 @@ public final class RestoredShard {
                         REGISTER.encode(new Register(restoresOf(store) + 1L, Codec.of(Long.class).encode(timeMicros))));
             }
             amend.accept(store);
+            CheckedFiles checked = CheckedFiles.in(checkpoint);
             Disk.deleteTree(checkpoint);
             store.export(checkpoint).join();
+            checked.saveIn(checkpoint);
         } finally {
             Disk.deleteTree(work);
         }

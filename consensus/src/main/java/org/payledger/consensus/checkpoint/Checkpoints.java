@@ -12,11 +12,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.payledger.consensus.log.Damaged;
 import org.payledger.storage.DamagedStore;
 import org.payledger.storage.UnknownFormat;
+import org.payledger.storage.files.CheckedFiles;
 import org.payledger.storage.files.Disk;
 import org.payledger.storage.files.SealedFile;
 import org.payledger.storage.files.UnreadableFile;
@@ -118,16 +120,24 @@ public record Checkpoints(Path directory) {
     }
 
     /**
-     * Makes a filled draft the latest checkpoint. Only the files that the one before lacks are read.
+     * Makes a filled draft the latest checkpoint. It reads only the files that neither the one before nor its own
+     * {@link CheckedFiles} have.
      *
      * @param described the manifest, but for its files
      */
     public Manifest commitDraft(Path draft, Manifest described, Manifest before) throws IOException {
         Map<String, StoredFile> known = new HashMap<>();
         before.files().forEach(file -> known.put(file.name(), file));
+        CheckedFiles checked = CheckedFiles.in(draft);
         List<StoredFile> files = new ArrayList<>();
         for (Path path : Disk.filesUnder(draft)) {
             String name = draft.relativize(path).toString().replace(path.getFileSystem().getSeparator(), "/");
+            if (name.equals(CheckedFiles.NAME)) continue;
+            OptionalLong checksum = checked.checksumOf(draft, name);
+            if (checksum.isPresent()) {
+                files.add(new StoredFile(name, Files.size(path), checksum.getAsLong()));
+                continue;
+            }
             StoredFile old = known.get(name);
             boolean same = old != null && old.hasSizeIn(draft) && old.hasSizeIn(filesOf(before))
                     && Files.isSameFile(path, filesOf(before).resolve(name));

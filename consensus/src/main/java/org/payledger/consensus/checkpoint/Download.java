@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Codec;
@@ -20,6 +21,7 @@ import org.payledger.consensus.core.Lineage;
 import org.payledger.consensus.core.Position;
 import org.payledger.storage.DamagedStore;
 import org.payledger.storage.UnknownFormat;
+import org.payledger.storage.files.CheckedFiles;
 import org.payledger.storage.files.Disk;
 import org.payledger.storage.files.SealedFile;
 import org.payledger.storage.files.UnreadableFile;
@@ -35,25 +37,22 @@ public final class Download {
     /** Whose checkpoint is being copied, and in which lineage a leader offered it. */
     public record Source(int node, Lineage lineage, Position checkpoint) {}
 
-    /** @param accepted the staged files that are synced and have passed every check */
-    record Notes(@Nullable Source source, List<StoredFile> accepted) {}
-
     /** So much of a file has been written and synced. */
     private record Arriving(StoredFile file, long bytes) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(Download.class);
     private static final String ARRIVING = "arriving";
-    private static final String NOTES = "notes";
+    private static final String SOURCE = "source";
     private static final String INTERRUPTED = "copy-";
-    private static final SealedFile NOTES_FILE = new SealedFile(0x504c444e, 1);
-    private static final Codec<Notes> CODEC = Codec.of(Notes.class);
+    private static final SealedFile SOURCE_FILE = new SealedFile(0x504c4453, 1);
+    private static final Codec<Source> CODEC = Codec.of(Source.class);
 
     private final Checkpoints checkpoints;
     private final Path leftovers;
     private final Path staged;
     private final Path root;
-    private final Set<StoredFile> accepted = new LinkedHashSet<>();
-    private @Nullable Source source;
+    private final Set<StoredFile> accepted = new HashSet<>();
+    private CheckedFiles checked = new CheckedFiles();
     /** It is not noted on disk, since after a failed fsync the page cache may show what the disk lacks. */
     private @Nullable Arriving arriving;
 
@@ -67,7 +66,12 @@ public final class Download {
 
     /** Where an interrupted copy was coming from. */
     public Optional<Source> interrupted() throws IOException {
-        return Optional.ofNullable(readNotes().source);
+        if (Files.notExists(staged.resolve(SOURCE))) return Optional.empty();
+        try {
+            return Optional.of(CODEC.decode(SOURCE_FILE.read(staged.resolve(SOURCE))));
+        } catch (DamagedStore | UnknownFormat | UnreadableFile _) {
+            return Optional.empty();
+        }
     }
 
     /**
@@ -79,8 +83,8 @@ public final class Download {
         Disk.createDirectories(checkpoints.directory());
         Path partial = Files.createDirectories(leftovers.resolve(INTERRUPTED + Long.toHexString(nonce)))
                 .resolve("partial");
-        Set<StoredFile> acceptedBefore = from == null ? Set.of() : new HashSet<>(readNotes().accepted);
-        source = from;
+        CheckedFiles checkedBefore = from == null ? new CheckedFiles() : CheckedFiles.in(root);
+        checked = new CheckedFiles();
         accepted.clear();
         if (Files.exists(staged)) Files.move(staged, partial);
         Files.createDirectories(root);
@@ -96,16 +100,19 @@ public final class Download {
             StoredFile file = manifest.files().get(i);
             Path target = root.resolve(file.name());
             Files.createDirectories(Objects.requireNonNull(target.getParent()));
-            boolean known = acceptedBefore.contains(file) && file.hasSizeIn(partial.resolve(Checkpoints.FILES));
+            boolean known = file.hasSizeIn(partial.resolve(Checkpoints.FILES)) && checkedBefore
+                    .checksumOf(partial.resolve(Checkpoints.FILES), file.name())
+                    .equals(OptionalLong.of(file.checksum()));
             Path holder = known ? partial.resolve(Checkpoints.FILES) : find(file, nearby);
             if (holder == null) {
                 missing.add(i);
             } else {
                 Files.createLink(target, holder.resolve(file.name()));
-                if (known) accepted.add(file);
+                if (known) note(file);
             }
         }
-        writeNotes();
+        checked.saveIn(root);
+        if (from != null) SOURCE_FILE.write(staged.resolve(SOURCE), CODEC.encode(from));
         Disk.sync(checkpoints.directory());
 
         // Interrupted copies would only take up room now. A damaged replica's files stay, since the peers' may turn out
@@ -151,8 +158,9 @@ public final class Download {
 
     /** Notes that some files have passed every check. */
     public void accept(List<StoredFile> files) throws IOException {
-        accepted.addAll(files);
-        writeNotes();
+        for (StoredFile file : files)
+            note(file);
+        checked.saveIn(root);
     }
 
     public int acceptedFiles() {
@@ -172,7 +180,7 @@ public final class Download {
     public void commit(Manifest manifest) throws IOException {
         Invariant.check(accepted.containsAll(manifest.files()), "every copied file has been checked", accepted.size(),
                 manifest.files().size());
-        Files.deleteIfExists(staged.resolve(NOTES));
+        Files.deleteIfExists(staged.resolve(SOURCE));
         Files.deleteIfExists(staged.resolve(ARRIVING));
         checkpoints.commit(staged, manifest);
     }
@@ -183,19 +191,9 @@ public final class Download {
         Disk.deleteTree(leftovers);
     }
 
-    /** No other file ever takes a noted file's name beside these notes, since each attempt has a directory of its own. */
-    private void writeNotes() throws IOException {
-        Disk.sync(root);
-        NOTES_FILE.write(staged.resolve(NOTES), CODEC.encode(new Notes(source, List.copyOf(accepted))));
-    }
-
-    private Notes readNotes() throws IOException {
-        try {
-            if (Files.exists(staged.resolve(NOTES))) return CODEC.decode(NOTES_FILE.read(staged.resolve(NOTES)));
-        } catch (DamagedStore | UnknownFormat | UnreadableFile e) {
-            LOG.info("The files of an interrupted copy will be checked again: {}", e.getMessage());
-        }
-        return new Notes(null, List.of());
+    private void note(StoredFile file) throws IOException {
+        accepted.add(file);
+        checked.add(root, file.name(), file.checksum());
     }
 
     private static @Nullable Path find(StoredFile file, List<Path> nearby) throws IOException {

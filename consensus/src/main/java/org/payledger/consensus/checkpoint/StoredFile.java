@@ -7,11 +7,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
+import org.payledger.storage.files.CheckedFiles;
 import org.payledger.storage.files.UnreadableFile;
 
 /**
- * One file of a checkpoint. Files with equal descriptions are taken to be equal, hence a checksum of 64 bits: CRC-32C
- * and CRC-32 side by side, which both run at the speed of memory.
+ * One file of a checkpoint. Files with equal descriptions are taken to be equal, hence a
+ * {@linkplain CheckedFiles#readChecksum checksum} of 64 bits.
  *
  * @param name a relative path, with {@code /} between its parts
  */
@@ -27,18 +28,8 @@ public record StoredFile(String name, long bytes, long checksum) {
 
     /** Reads a whole file to describe it. */
     static StoredFile of(Path root, String name) throws IOException {
-        CRC32C high = new CRC32C();
-        CRC32 low = new CRC32();
-        long bytes = 0;
-        try (FileChannel file = FileChannel.open(root.resolve(name))) {
-            ByteBuffer buffer = ByteBuffer.allocate(Math.clamp(file.size(), 1, 256 << 10));
-            for (int read; (read = UnreadableFile.read(file, root.resolve(name), buffer.clear(),
-                    bytes)) >= 0; bytes += read) {
-                high.update(buffer.array(), 0, read);
-                low.update(buffer.array(), 0, read);
-            }
-        }
-        return new StoredFile(name, bytes, high.getValue() << 32 | low.getValue());
+        Path file = root.resolve(name);
+        return new StoredFile(name, Files.size(file), CheckedFiles.readChecksum(file));
     }
 
     boolean hasSizeIn(Path root) throws IOException {

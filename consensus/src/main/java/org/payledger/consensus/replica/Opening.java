@@ -17,6 +17,7 @@ import org.payledger.consensus.core.RaftLog;
 import org.payledger.consensus.log.Damaged;
 import org.payledger.runtime.Loop;
 import org.payledger.storage.DamagedStore;
+import org.payledger.storage.files.CheckedFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -159,6 +160,9 @@ record Opening(Site site, long nonce, int generation, long nowMicros, long start
             if (again && e instanceof DamagedStore) throw new Damaged(files, String.valueOf(e.getMessage()));
             if (again) site.directory().checkpoints().verify(checkpoint, checkpoint.files());
             throw Halt.ofStateMachine(e);
+        } finally {
+            // The files' check on arrival stands in for that of their first load only.
+            CheckedFiles.forget(files);
         }
         // A group's first state has no index, and earlier releases gave the state that of its last entry of data.
         boolean exact = checkpoint.last().hash() != 0;

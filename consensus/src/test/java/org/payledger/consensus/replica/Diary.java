@@ -17,6 +17,7 @@ import org.payledger.consensus.ReplicaStatus;
 import org.payledger.consensus.StateMachine;
 import org.payledger.runtime.Loop;
 import org.payledger.storage.DamagedStore;
+import org.payledger.storage.files.CheckedFiles;
 import org.payledger.storage.files.Disk;
 
 /** A state machine that lists its entries. Its checkpoints are files of a fixed number of lines, so most recur. */
@@ -92,6 +93,7 @@ final class Diary implements StateMachine<Diary.Receipt> {
         if (findsRot) throw new DamagedStore(checkpoint, "planted");
         long index = 0;
         for (Path file : Disk.list(checkpoint)) {
+            if (file.endsWith(CheckedFiles.NAME)) continue;
             List<String> found = read(file);
             if (file.endsWith("index")) index = Long.parseLong(found.getFirst());
             else
