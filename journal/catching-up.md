@@ -41,3 +41,18 @@ A replica with a full disk never gets as far as running, so it also looks at the
 
 Fetching from both peers was not built. It could help only with the journal's segments.
 
+## Result
+
+`tools/drills/catch-up.sh` ran three times for each version in turn, on a quiet machine, with nodes of one core under load. The stores had only 65 to 180 MB and
+were cached, so the times are mostly those of a cold JVM. They show what is copied and read, and say little about 2 TB.
+
+| | 0.7.0 | Now |
+|---|---|---|
+| After 25 s away, until it counts | 11.3-12.7 s, by a copy and a comparison | 9.1-10.1 s, by neither |
+| An empty disk, until it follows, at 64 MiB/s | 4.9-5.6 s | 3.7-4.7 s |
+| The same, with the limit at 256 MiB/s | | 3.0-3.8 s |
+| That over a round trip of 70 ms | 7.4-8.1 s | 3.2-3.7 s |
+| A restore's reading, in units of the store: the command; the node | 3.9-5.3; 1.2-1.5 | 3.0-3.2; 0.25 |
+
+The higher limit left p99 within its range, but those copies took under two seconds. So we raised it only to 128 MiB/s. The comparison is no faster, and took 20 to 25 s over 70 ms in both
+versions. A restore's three readings are the fetch, the store's check and the manifest's checksum. Its time did not change at this size, and it still fetches everything before it serves.

@@ -63,6 +63,22 @@ and is not shown for the first moves. Only 770 of 12,288 slots were moved. At th
 The build was swapped under a running cluster, so replicas replayed the same entries by other rules. The comparison of their digests rightly stopped
 the shard, and was switched off for the last two rows.
 
+## Several shards at once
+
+0.7.0 moved one range at a time in the whole cluster. A list of moves in the map was the plan, but all that reads the map's one move wants to know only which shards have
+slots. So a round writes its first move there as before, and adds one from each of up to seven other shards, to targets that have slots already. Each move also reads a page of
+claims while the one before is delivered. The two changes were not timed apart.
+
+`tools/drills/add-shard.sh 8 20` ran three times for each version in turn, on twelve cores, and moved 240,000 to 420,000 keys.
+
+| | keys a second | longest pause | a request's longest wait |
+|---|---|---|---|
+| 0.7.0 | 20,000-35,000 | 89-122 ms | 118-169 ms |
+| Now | 68,000-71,000 | 107-118 ms | 146-239 ms |
+
+That is 2.5 times as fast, where the goal was five. With so few keys, much of the time may be the rounds in which the moves grow from one slot. A growth from few shards to
+many gains less, since shards get their first slots in order and each source has one target at a time.
+
 ## What failed
 
 - **Slots that came back.** A moved slots to B, and B moved them back before A had ended its move. A repeated step of the

@@ -54,6 +54,7 @@ final class Replay implements AutoCloseable {
         String manifest = checkpoint.manifest();
         var shared = new SharedFiles(archive.store(), archive.files());
         if (manifest != null) shared.fetchAll(manifest, files, copied);
+        CheckedFiles.listAllIn(files);
         checked = CheckedFiles.in(files);
         store = Storage.create(MEMORY_BYTES, workshop.random().split()).open(work.resolve("store"));
         try {

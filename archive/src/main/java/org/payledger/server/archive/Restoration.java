@@ -18,6 +18,7 @@ import org.payledger.server.api.Times;
 import org.payledger.server.objects.BadObject;
 import org.payledger.server.objects.ObjectStore;
 import org.payledger.server.volumes.VolumeFiles;
+import org.payledger.storage.files.CheckedFiles;
 import org.payledger.storage.files.SealedFile;
 
 /**
@@ -99,6 +100,7 @@ public record Restoration(String location, RestorePoint point, List<String> revo
                             point.genesis(), random, listener.copied(), listener.warn()));
         } else if (shard < point.cuts().size()) {
             SharedFiles.ofBackups(store).fetchAll(point.cuts().get(shard).manifest(), into, listener.copied());
+            CheckedFiles.listAllIn(into);
         }
         RestoredShard.prepare(shard, point.shards(), into, point.rules(), point.timeMicros(), clusterVersion, revoked,
                 rows -> relocateVolumes(rows, listener.warn()), random.split());

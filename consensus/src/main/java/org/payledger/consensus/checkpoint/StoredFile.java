@@ -1,14 +1,9 @@
 package org.payledger.consensus.checkpoint;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.zip.CRC32;
-import java.util.zip.CRC32C;
 import org.payledger.storage.files.CheckedFiles;
-import org.payledger.storage.files.UnreadableFile;
 
 /**
  * One file of a checkpoint. Files with equal descriptions are taken to be equal, hence a

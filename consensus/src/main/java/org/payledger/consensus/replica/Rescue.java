@@ -1,8 +1,6 @@
 package org.payledger.consensus.replica;
 
-import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -13,14 +11,12 @@ import org.payledger.consensus.StateMachine;
 import org.payledger.consensus.checkpoint.Checkpoints;
 import org.payledger.consensus.checkpoint.Download;
 import org.payledger.consensus.checkpoint.Manifest;
-import org.payledger.consensus.checkpoint.StoredFile;
 import org.payledger.consensus.core.Lineage;
 import org.payledger.consensus.core.Message;
 import org.payledger.consensus.replica.Opening.Plan;
 import org.payledger.consensus.replica.Request.OfCheckpoint;
 import org.payledger.consensus.replica.Request.Part;
 import org.payledger.runtime.Loop;
-import org.payledger.storage.DamagedStore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,6 +1,5 @@
 package org.payledger.consensus.replica;
 
-import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -14,10 +13,8 @@ import org.payledger.consensus.core.Raft;
 import org.payledger.consensus.core.RaftLog;
 import org.payledger.consensus.core.Ready;
 import org.payledger.consensus.core.Trust;
-import org.payledger.consensus.log.Damaged;
 import org.payledger.consensus.log.Log;
 import org.payledger.runtime.Loop;
-import org.payledger.storage.files.UnreadableFile;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -13,7 +13,7 @@ final class TransferWindow {
     private static final long LEAST_BYTES = 4 << 20;
     private static final long MOST_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 16, LEAST_BYTES, 32 << 20);
     /** For each core, up to eight. It leaves the sender most of its processor and disk for payments. */
-    private static final long BYTES_PER_SECOND = Long.getLong("copyMb", 64) << 20;
+    private static final long BYTES_PER_SECOND = 128L << 20;
     /** For the disk's share of the time. The pace may also catch up by this much. */
     private static final long SLACK_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 

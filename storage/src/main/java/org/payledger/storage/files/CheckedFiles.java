@@ -51,6 +51,14 @@ public final class CheckedFiles {
         return list;
     }
 
+    /** Lists all the files of a directory. Each has just passed every check, and has been synced. */
+    public static void listAllIn(Path directory) throws IOException {
+        var list = new CheckedFiles();
+        for (Path file : Disk.list(directory))
+            list.add(directory, file.getFileName().toString(), readChecksum(file));
+        list.saveIn(directory);
+    }
+
     /** Has the next reader of a directory check everything. */
     public static void forget(Path directory) throws IOException {
         Files.deleteIfExists(directory.resolve(NAME));

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import org.payledger.storage.DamagedStore;
+import org.payledger.storage.files.CheckedFiles;
 import org.payledger.storage.files.Disk;
 import org.payledger.storage.lsm.run.IndexMemory;
 import org.payledger.storage.lsm.run.Outline;
@@ -74,10 +75,12 @@ final class StoreDirectory {
 
     /** Opens a manifest's runs, which are paged until they are loaded, first linking in those that this directory lacks. The caller releases them. */
     List<Run> openAll(Manifest manifest, Path source) throws IOException {
+        CheckedFiles checked = CheckedFiles.in(source);
         List<Run> runs = new ArrayList<>();
         try {
             for (RunInfo info : manifest.runs()) {
-                runs.add(source.equals(home) ? open(info) : adopt(info, source.resolve(info.file())));
+                boolean isChecked = checked.checksumOf(source, info.file()).isPresent();
+                runs.add(source.equals(home) ? open(info) : adopt(info, source.resolve(info.file()), isChecked));
             }
             return runs;
         } catch (IOException | RuntimeException e) {
@@ -103,10 +106,10 @@ final class StoreDirectory {
     }
 
     /** A namesake that is another copy is replaced, since damage to it may be the reason for the restore. */
-    private synchronized Run adopt(RunInfo info, Path source) throws IOException {
+    private synchronized Run adopt(RunInfo info, Path source, boolean isChecked) throws IOException {
         Path own = home.resolve(info.file());
         if (Files.exists(own) && Files.exists(source) && Files.isSameFile(own, source)) return open(info);
-        Run.verify(source, info);
+        if (!isChecked) Run.verify(source, info);
         Disk.sync(source);
         Files.move(Files.createLink(newRunFile("link"), source), own, StandardCopyOption.ATOMIC_MOVE);
         Run run = open(info);

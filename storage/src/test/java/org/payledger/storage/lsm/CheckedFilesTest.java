@@ -32,10 +32,7 @@ class CheckedFilesTest {
             model.exercise(store, new Random(3), 1_200);
             store.checkpoint(1, checkpoint()).join();
         }
-        var checked = new CheckedFiles();
-        for (Path file : Disk.list(checkpoint()))
-            checked.add(checkpoint(), file.getFileName().toString(), CheckedFiles.readChecksum(file));
-        checked.saveIn(checkpoint());
+        CheckedFiles.listAllIn(checkpoint());
 
         FileTime written = Files.getLastModifiedTime(rotten());
         byte[] bytes = Files.readAllBytes(rotten());
