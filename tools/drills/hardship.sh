@@ -13,6 +13,7 @@
 #   second-killed    the same, but it is started at once
 #   slow-leader      shard 0's leader runs for 10 ms in every 100 under that load
 #   lagging-leader   a real-time process takes SHARE (default 67) percent of its core instead, in turns of 3 ms. Needs root
+#   other-key        one API key pays RATE (default 1000) a second, alone and then beside another's flood of batches
 #   start            the nodes are new, and later one restarts under a fifth of that load
 #
 # CORES names a core for each node, and then the load's. PAYLEDGER runs the nodes, and this checkout always makes the load.
@@ -149,7 +150,45 @@ each_p99() {
 # What this script itself runs must not take the nodes' time.
 taskset -cp "${cores[3]}" $$ >/dev/null
 
+new_key() { "$payledger" keys create "$@" --role read-write --dir "$dir" --json | sed -n 's/.*"secret" *: *"\([^"]*\)".*/\1/p'; }
+
+# Pays with a key through some nodes, and prints the rate and the latency.
+pay_as() {
+  local key=$1 urls=() node
+  for node in $2; do urls+=(--url "http://$(address "$node")"); done
+  shift 2
+  PAYLEDGER_API_KEY=$key PAYLEDGER_JAVA_OPTS=-Xmx1g "$own" bench "${urls[@]}" --shared --payments-alone --customers 20000 \
+    --merchants 1000 --warm-up 3 "$@" 2>>"$dir/log-load" | tail -2 |
+    sed 's/.* s: //; s/, longest.*//; s/, own CPU.*//; s/checked.*: //' | paste -sd ' '
+}
+
+flood_as() { pay_as "$1" "$2" --batch 1000 --flat-out --seconds "$3"; }
+
+# The arguments are a title, the nodes of the polite key, and the key and nodes of the flood.
+beside_flood() {
+  flood_as "$3" "$4" 14 >"$dir/flood" &
+  sleep 4
+  echo "$1: $(pay_as "$polite" "$2" --rate "${RATE:-1000}" --seconds 7)"
+  wait $!
+  echo "  the flood: $(<"$dir/flood")"
+}
+
 case ${1:-} in
+other-key)
+  found '"warm_up_seconds": 0'
+  polite=$(new_key polite) greedy=$(new_key greedy)
+  pay_as "$polite" '0 1 2' --rate 5000 --seconds "${WARM_UP:-10}" >/dev/null
+  flood_as "$greedy" '0 1 2' "${WARM_UP:-10}" >/dev/null
+  echo "a lone flood: $(flood_as "$greedy" '0 1 2' 6)"
+  flood_as "$polite" '0 1 2' 6 >"$dir/flood" &
+  echo "two floods: $(flood_as "$greedy" '0 1 2' 6)"
+  wait $!
+  echo "  and: $(<"$dir/flood")"
+  echo "quiet: $(pay_as "$polite" '0 1 2' --rate "${RATE:-1000}" --seconds 7)"
+  beside_flood "beside a flood" '0 1 2' "$greedy" '0 1 2'
+  beside_flood "on another node" 2 "$greedy" '0 1'
+  [[ -z ${LIMIT:-} ]] || beside_flood "with max_in_flight" '0 1 2' "$(new_key limited --max-in-flight "$LIMIT")" '0 1 2'
+  ;;
 flood) five_times ;;
 client-flood) five_times --client ;;
 partition)
@@ -211,7 +250,7 @@ start)
   echo "failures to warm up: $(cat "$dir"/log-? | grep -c 'Could not warm up')"
   ;;
 *)
-  echo "usage: $0 flood|client-flood|partition|all-killed|second-paused|second-rebooted|second-killed|slow-leader|lagging-leader|start" >&2
+  echo "usage: $0 flood|client-flood|partition|all-killed|second-paused|second-rebooted|second-killed|slow-leader|lagging-leader|other-key|start" >&2
   exit 2
   ;;
 esac

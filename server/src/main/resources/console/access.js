@@ -12,8 +12,9 @@ const id = text => el('span', { class: 'id wraps' }, text);
 const orWhyNot = part => part.catch(error => error.status === 403 ? muted('This needs an admin key.') : failure(error));
 
 async function keyTable(keys) {
-  return table(['Id', 'Name', 'Role', 'Scopes', 'State'], (await keys).map(key =>
-    [id(key.id), key.name, key.role, (key.scopes ?? []).join(', '), badge(key.enabled ? 'on' : 'off')]));
+  return table(['Id', 'Name', 'Role', 'Scopes', '>Most in flight', 'State'], (await keys).map(key =>
+    [id(key.id), key.name, key.role, (key.scopes ?? []).join(', '), key.max_in_flight ? number(key.max_in_flight) : '',
+      badge(key.enabled ? 'on' : 'off')]));
 }
 
 async function logTable(keys, from) {

@@ -27,5 +27,7 @@ public enum Service {
     /** Has a replica read a volume back, before its history leaves the nodes. */
     VOLUMES,
     /** Which archive a node sees, and log that a leader must ship but has not got. */
-    SHIPPING
+    SHIPPING,
+    /** What each API key has lately written, and whose batches give way. */
+    KEY_USAGE
 }

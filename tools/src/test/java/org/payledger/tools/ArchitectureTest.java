@@ -27,10 +27,11 @@ final class ArchitectureTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             # A payment's path is one-way: http, api, the ledger's gateway, routing, host.
-            server.http          | ledger.gateway.. runtime
+            server.fairness      | ledger.model
+            server.http          | server.fairness ledger.gateway.. runtime
             server.auth          | server.http server.registers ledger.gateway.. ledger.model codec storage.files runtime
             server.registers     | ledger.gateway.. ledger.model
-            server.api           | server.http server.auth ledger.gateway.. ledger.model net
+            server.api           | server.fairness server.http server.auth ledger.gateway.. ledger.model net
             server.routing       | server.host.. ledger.gateway.. codec net runtime
             server.host..        | server.config ledger.. codec consensus runtime storage storage.files
             server.host.time     | ledger.. codec runtime storage.files

@@ -362,12 +362,18 @@ public final class LedgerClient {
 
     /** @param scopes such as {@code payouts}, which add to a {@code read-only} or {@code payments} role */
     public ApiKey createApiKey(String name, String role, List<String> scopes) {
+        return createApiKey(name, role, scopes, null);
+    }
+
+    /** @param maxInFlight how many of its writes may be under way on each thread of a node, or null for any number */
+    public ApiKey createApiKey(String name, String role, List<String> scopes, @Nullable Integer maxInFlight) {
         byte[] secret = new byte[API_KEY_BYTES];
         new SecureRandom().nextBytes(secret);
         Map<String, Object> body = new HashMap<>(
                 Map.of("name", name, "role", role, "secret", "plk_" + HexFormat.of().formatHex(secret)));
-        // A node of an earlier release would refuse the field.
+        // A node of an earlier release would refuse these fields.
         if (!scopes.isEmpty()) body.put("scopes", scopes);
+        if (maxInFlight != null) body.put("max_in_flight", maxInFlight);
         return as(ApiKey.class).apply(post("/v1/api_keys", body, "id", "secret"));
     }
 

@@ -33,15 +33,20 @@ public final class KeysCommand {
             @Option(names = "--role", required = true, paramLabel = "ROLE", description = "read-only, payments, read-write or admin.") String role,
             @Option(names = "--scope", paramLabel = "SCOPE", split = ",", description = "A write that it may make beyond a read-only or payments role:"
                     + " accounts, payouts, top_ups, debts, risk or exceptions. Give as many as it needs.") @Nullable List<String> scopes,
+            @Option(names = "--max-in-flight", paramLabel = "N", description = "The most writes that it may have under way on each thread"
+                    + " of a node, from 1 to 100000. Each item of a batch counts.") @Nullable Integer maxInFlight,
             @Mixin ClusterOptions cluster, @Mixin Output output) {
-        output.fields(cluster.client().createApiKey(name, role, Objects.requireNonNullElse(scopes, List.of())));
+        output.fields(
+                cluster.client().createApiKey(name, role, Objects.requireNonNullElse(scopes, List.of()), maxInFlight));
     }
 
     @Command(description = "List the keys that have not been revoked.")
     void list(@Mixin ClusterOptions cluster, @Mixin Output output) {
         JsonNode keys = cluster.client().get(PATH, "data").required("data");
         List<String> columns = new ArrayList<>(List.of("id", "role", "enabled", "created", "name"));
-        if (keys.valueStream().anyMatch(key -> key.has("scopes"))) columns.add(2, "scopes");
+        for (String rare : List.of("max_in_flight", "scopes")) {
+            if (keys.valueStream().anyMatch(key -> key.has(rare))) columns.add(2, rare);
+        }
         output.table(columns,
                 keys.valueStream().map(key -> columns.stream().map(key::path).map(KeysCommand::cell).toList()).toList(),
                 keys);

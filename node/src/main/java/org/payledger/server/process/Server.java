@@ -169,6 +169,7 @@ public final class Server implements AutoCloseable {
                 config.apiKeyHash(), config.webhookSecrets(), directory.apiKeys(),
                 new KeySite(node.cluster(), census, node.archiver(), directory, config.peerSecret())),
                 routes));
+        keep(new KeyTally(first, environment.network(), maps, api.usage()));
         node.listens();
         started.push(() -> awaitBalancers(balancers));
         started.push(() -> await(node.resign(), HAND_OVER_MILLIS));

@@ -24,6 +24,7 @@ import org.payledger.net.NettyLoop;
 import org.payledger.server.auth.ApiKeys;
 import org.payledger.server.auth.KeyCluster;
 import org.payledger.server.auth.WebhookVerifier;
+import org.payledger.server.fairness.Usage;
 import org.payledger.server.http.HttpServer;
 import org.payledger.server.http.Permission;
 import org.payledger.server.http.Problem;
@@ -90,6 +91,10 @@ public final class ApiServer implements AutoCloseable {
 
     public InetSocketAddress address() {
         return server.address();
+    }
+
+    public Usage usage() {
+        return server.usage();
     }
 
     public Traffic.Recent traffic() {

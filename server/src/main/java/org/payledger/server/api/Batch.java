@@ -1,11 +1,13 @@
 package org.payledger.server.api;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.payledger.server.fairness.Share;
 import org.payledger.server.http.Fields;
 import org.payledger.server.http.JsonWriter;
 import org.payledger.server.http.JsonWriter.Name;
@@ -31,22 +33,27 @@ final class Batch extends Answers {
 
     private final Echoes echoes = new Echoes();
     private final int bodyBytes;
+    private final @Nullable Share share;
+    /** The items that hold a place in that. */
+    private final BitSet placed = new BitSet();
     private @Nullable Answer[] answers = {};
     private int missing;
+    private int lastEcho = -1;
     /** How many answers are in the parts that have been made. */
     private int sent;
     /** What waits for the next part, after the first. */
     private @Nullable CompletableFuture<Response> nextPart;
-    /** Whether echoes may start, which they may not while the items are read or a part is on its way. */
+    /** Whether echoes may start, which they may not while the items are read, a place is awaited or a part is on its way. */
     private boolean going;
 
     private Batch(Request request, Preference preference) {
         super(request, preference);
         bodyBytes = request.bodyLength();
+        share = request.share();
     }
 
     /**
-     * Starts every item, without waiting for any.
+     * Starts every item, as fast as its API key's {@link Share} allows.
      *
      * @param check throws if the body may not be read; for a large one, both are done away from the event loop
      */
@@ -72,13 +79,21 @@ final class Batch extends Answers {
     void set(int item, Answer answer) {
         answers[item] = echoes.isRunning(item) ? echoes.finish(item, answer) : answer;
         missing--;
+        if (share != null && placed.get(item)) {
+            placed.clear(item);
+            share.itemFinished();
+        }
         if (going) goOn();
     }
 
     @Override
     void startEcho(int item, Runnable start) {
         if (echoes.waiting() < Echoes.MOST_RUNNING) request.expectRecords(1);
-        echoes.add(item, () -> attempt(item, start));
+        echoes.add(item, () -> {
+            attempt(item, start);
+            takePlace(item);
+        });
+        lastEcho = item;
     }
 
     private void startAll(Fields body, String field, Starter starter) {
@@ -99,9 +114,21 @@ final class Batch extends Answers {
                 request.eventLoop().schedule(() -> startFrom(item, items, starter), 0, TimeUnit.NANOSECONDS);
                 return;
             }
+            if (share != null && !share.hasPlace()) {
+                share.await(() -> startFrom(item, items, starter));
+                return;
+            }
             attempt(item, () -> starter.start(items.get(item), this, item));
+            if (item != lastEcho) takePlace(item);
         }
         goOn();
+    }
+
+    /** An item that was answered at once never reached a shard, and needs none. */
+    private void takePlace(int item) {
+        if (share == null || answers[item] != null) return;
+        placed.set(item);
+        share.itemStarted();
     }
 
     private void attempt(int item, Runnable start) {
@@ -115,7 +142,10 @@ final class Batch extends Answers {
     /** Starts the echoes that fit, and makes a part once nothing is under way. */
     private void goOn() {
         going = false;
-        echoes.startThoseThatFit();
+        if (!echoes.startThoseThatFit(() -> share == null || share.hasPlace())) {
+            Objects.requireNonNull(share).await(this::goOn);
+            return;
+        }
         going = missing > echoes.waiting();
         if (going) return;
         int end = echoes.firstWaiting(answers.length);

@@ -3,6 +3,7 @@ package org.payledger.server.api;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import org.payledger.server.http.Json;
 import org.payledger.server.http.Response;
 
@@ -40,12 +41,15 @@ final class Echoes {
         return running.get(item);
     }
 
-    void startThoseThatFit() {
+    /** Returns false if one that would fit found no place. */
+    boolean startThoseThatFit(BooleanSupplier hasPlace) {
         while (!waiting.isEmpty() && hasRoom()) {
+            if (!hasPlace.getAsBoolean()) return false;
             Waiting next = waiting.remove();
             running.set(next.item);
             next.start.run();
         }
+        return true;
     }
 
     /** Returns the answer as text, whose size is known and which lets go of the record. */

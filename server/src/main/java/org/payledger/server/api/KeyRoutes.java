@@ -25,6 +25,7 @@ import org.payledger.server.http.Scope;
 /** Creating, listing, turning on and revoking API keys. */
 final class KeyRoutes {
     private static final int NAME_CHARACTERS = 100;
+    private static final int MOST_IN_FLIGHT = 100_000;
     private static final Map<Permission, String> ROLES = Map.of(Permission.READ, "read-only", Permission.WRITE,
             "read-write", Permission.ADMIN, "admin", Permission.PAYMENTS, "payments");
 
@@ -58,10 +59,10 @@ final class KeyRoutes {
     }
 
     private CompletableFuture<Response> create(Request request) {
-        Fields body = request.fields("name", "role", "scopes", "secret");
+        Fields body = request.fields("name", "role", "scopes", "max_in_flight", "secret");
         String secret = body.has("secret") ? body.string("secret") : Secrets.newApiKey();
         ApiKey key = keyOf(body, secret, TimeUnit.MILLISECONDS.toMicros(clock.millis()));
-        if (key.scopes() != null) request.gateway().requireVersion(Gateway.VERSION_8);
+        if (key.scopes() != null || key.maxInFlight() != null) request.gateway().requireVersion(Gateway.VERSION_8);
         return keys.add(actorOf(request), key).thenApply(
                 kept -> Response.json(201, json -> write(json, kept, secret)).withHeader("Cache-Control", "no-store"));
     }
@@ -72,7 +73,8 @@ final class KeyRoutes {
         Permission permission = ROLES.entrySet().stream().filter(entry -> entry.getValue().equals(role)).findAny()
                 .orElseThrow(() -> body.invalid("role", "must be read-only, payments, read-write or admin")).getKey();
         if (!Secrets.looksLikeApiKey(secret)) throw body.invalid("secret", "must be plk_ and 48 random hex digits");
-        return new ApiKey(Secrets.hash(secret), name, permission, createdMicros, scopesIn(body, permission));
+        return new ApiKey(Secrets.hash(secret), name, permission, createdMicros, scopesIn(body, permission),
+                body.has("max_in_flight") ? (int) body.integer("max_in_flight", 1, MOST_IN_FLIGHT) : null);
     }
 
     /** A generated client sends an empty list where its caller gave none. */
@@ -98,6 +100,8 @@ final class KeyRoutes {
             scopes.forEach(scope -> json.value(scope.word()));
             json.endArray();
         }
+        Integer maxInFlight = key.maxInFlight();
+        if (maxInFlight != null) json.field("max_in_flight", maxInFlight.longValue());
         json.field("enabled", listed.on());
         if (key.created() != 0) json.field("created", Times.format(key.created()));
         if (secret != null) json.field("secret", secret);

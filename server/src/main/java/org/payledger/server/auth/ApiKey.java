@@ -14,20 +14,21 @@ import org.payledger.server.http.Scope;
  *
  * @param hash see {@link Secrets#hash}
  * @param scopes in their order, or null if it has none
+ * @param maxInFlight how many of its writes may be under way on one event loop, or null for any number
  * @param created in microseconds since 1970; 0 for the key that the cluster began with
  */
 public record ApiKey(String hash, String name, Permission permission, long created,
-        @Since(8) @Nullable List<Scope> scopes) {
+        @Since(8) @Nullable List<Scope> scopes, @Since(8) @Nullable Integer maxInFlight) {
     private static final int ID_DIGITS = 16;
 
     public ApiKey(String hash, String name, Permission permission, long created) {
-        this(hash, name, permission, created, null);
+        this(hash, name, permission, created, null, null);
     }
 
     /** Whether the two differ at most in when they were created. */
     boolean isSameAs(ApiKey other) {
         return hash.equals(other.hash) && name.equals(other.name) && permission == other.permission
-                && Objects.equals(scopes, other.scopes);
+                && Objects.equals(scopes, other.scopes) && Objects.equals(maxInFlight, other.maxInFlight);
     }
 
     boolean isAdmin() {

@@ -8,6 +8,7 @@ import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -113,6 +114,12 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
     public Permission permissionOf(String key) {
         ApiKey known = copy.byHash().get(Secrets.hash(key));
         return known == null ? Permission.PUBLIC : known.permission();
+    }
+
+    @Override
+    public OptionalInt maxInFlightOf(String key) {
+        ApiKey known = copy.byHash().get(Secrets.hash(key));
+        return known == null || known.maxInFlight() == null ? OptionalInt.empty() : OptionalInt.of(known.maxInFlight());
     }
 
     @Override

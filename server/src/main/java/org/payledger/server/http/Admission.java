@@ -8,13 +8,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The admission rule, for one lane of one event loop: <b>a request starts when the lane has room, and is refused after
  * waiting two seconds for that, or 100 ms if its caller floods the lane.</b>
  *
  * <p>Room is counted in bytes of {@link Exchange#cost}. It is a fixed amount or, for writes, what the lane has finished
- * in the last 300 ms if that is more, so that a slow disk or a distant peer does not starve it. Callers take turns.
+ * in the last 300 ms if that is more, so that a slow disk or a distant peer does not starve it. Callers take turns,
+ * and one that has next to nothing under way needs no room.
  *
  * <p>A caller floods the lane once its line has stayed long for 750 ms of the lane's work, or has many requests within a
  * second of a refusal. Its newest requests then go first, since their senders are surely still there. A burst or a
@@ -31,6 +33,16 @@ final class Admission {
         void start();
 
         void refuse();
+
+        /** Whether its caller has all under way that it may, so that it is passed over though the lane has room. */
+        default boolean isHeldBack() {
+            return false;
+        }
+
+        /** Whether it is so small, and its caller has so little under way, that it need not wait for others to leave room. */
+        default boolean isSlight() {
+            return false;
+        }
 
         /** Refuses it, and with it all that its connection has behind it, at about the cost of one refusal. */
         default void cutOff() {
@@ -142,6 +154,14 @@ final class Admission {
         return (pacedBytesPerSecond == 0 || nowNanos >= restedNanos) && underWay < Math.max(room(), matchedRoom);
     }
 
+    boolean mayStart(Waiter waiter) {
+        return !waiter.isHeldBack() && (hasRoom() || waiter.isSlight());
+    }
+
+    boolean canStartAny() {
+        return firstThatMayStart() != null;
+    }
+
     /** Gives it at least the room that another has now. */
     void match(Admission other) {
         matchedRoom = other.room();
@@ -190,12 +210,20 @@ final class Admission {
         if (turns.isEmpty()) return false;
         long begun = stopwatch.getAsLong();
         sliceNanos = lane.sliceNanos;
-        while (!turns.isEmpty() && hasRoom()) {
-            Line line = turns.element();
-            Waiter next = floods(line) ? line.takeLast() : line.takeFirst();
-            if (next.isWaiting()) next.start();
-            if (line.isEmpty() || startedInTurn >= TURN_BYTES) endTurn();
-            if (stopwatch.getAsLong() - begun > sliceNanos) return !turns.isEmpty() && hasRoom();
+        for (Line line = firstThatMayStart(); line != null; line = firstThatMayStart()) {
+            if (hasRoom()) {
+                while (!turns.element().equals(line))
+                    endTurn();
+                startNext(line);
+                if (line.isEmpty() || startedInTurn >= TURN_BYTES) endTurn();
+            } else {
+                // What needs no room does not use up the turn of the line that waits for some.
+                long started = startedInTurn;
+                startNext(line);
+                startedInTurn = started;
+                if (line.isEmpty()) forget(line);
+            }
+            if (stopwatch.getAsLong() - begun > sliceNanos) return canStartAny();
         }
         return false;
     }
@@ -214,8 +242,7 @@ final class Admission {
             }
             cutOffStale(line);
             if (line.isEmpty()) {
-                lines.remove(line.caller);
-                turns.remove(line);
+                forget(line);
             } else {
                 late |= waited(line) >= WAIT_NANOS;
             }
@@ -230,6 +257,24 @@ final class Admission {
             if (stale.isWaiting()) stale.cutOff();
         } while (!line.isEmpty() && waited(line) >= CUT_OFF_NANOS
                 && stopwatch.getAsLong() - begun < lane.sliceNanos);
+    }
+
+    private @Nullable Line firstThatMayStart() {
+        if (turns.isEmpty()) return null;
+        for (Line line : turns) {
+            if (mayStart(floods(line) ? line.last() : line.first())) return line;
+        }
+        return null;
+    }
+
+    private void startNext(Line line) {
+        Waiter next = floods(line) ? line.takeLast() : line.takeFirst();
+        if (next.isWaiting()) next.start();
+    }
+
+    private void forget(Line line) {
+        lines.remove(line.caller);
+        turns.remove(line);
     }
 
     private boolean isLong(Line line) {

@@ -1,5 +1,6 @@
 package org.payledger.server.http;
 
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,11 @@ public interface Authenticator {
     /** What the key may do beyond that. It never changes while the key is known. */
     default Set<Scope> scopesOf(String key) {
         return Set.of();
+    }
+
+    /** How many of the key's writes may be under way on one event loop. It never changes while the key is known. */
+    default OptionalInt maxInFlightOf(String key) {
+        return OptionalInt.empty();
     }
 
     /** The number by which records name the key as their actor, or 0 for none. */

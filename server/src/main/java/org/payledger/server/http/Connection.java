@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.payledger.server.fairness.Share;
 
 /**
  * One client's connection. Its {@link Intake} parses one request ahead, and it puts that in line. Requests that have started run side by
@@ -27,6 +28,7 @@ final class Connection implements Transport.Receiver {
     private static final int PIPELINE_BYTES = 1 << 20;
     /** One turn of one connection ends after this many parts or requests at most. */
     static final int TURN_STEPS = 32;
+    private static final int TOO_MANY_REQUESTS = 429;
     private static final int LINGER_SECONDS = 2;
     /** A caller that takes longer over one write has itself held up what it sent meanwhile. */
     private static final long UNREAD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -40,6 +42,9 @@ final class Connection implements Transport.Receiver {
 
     /** A caller's connections that pipeline deeply wait apart from its others, which often belong to other programs. */
     private record Backlog(Object caller) {}
+
+    /** So do its batches, which may have to give way. */
+    private record Batches(Object caller) {}
 
     final Loop loop;
     private final Transport transport;
@@ -166,7 +171,7 @@ final class Connection implements Transport.Receiver {
 
     private void takeNext() {
         Exchange next = intake.parse();
-        if (next != null && known && !next.seeksKey() && loop.needsNoLine(next.lane)) {
+        if (next != null && known && !next.seeksKey() && loop.needsNoLine(next)) {
             takeTurn(next, true);
             return;
         }
@@ -189,7 +194,7 @@ final class Connection implements Transport.Receiver {
             Admission lane = loop.admission(next.lane);
             boolean follows = (next.lane == first.lane && next.caller.equals(first.caller))
                     || (admitted && lane.hasRoom() && !lane.hasWaiters());
-            if (!more || !follows || next.seeksKey()) {
+            if (!more || !follows || next.seeksKey() || (admitted && next.isHeldBack())) {
                 lineUp(next);
                 break;
             }
@@ -222,8 +227,8 @@ final class Connection implements Transport.Receiver {
         long waitedNanos = exchange.lane.hasPages()
                 ? 0
                 : Math.min(loop.nowNanos() - intake.arrivedNanos(), loop.nowNanos() - drainedNanos);
-        loop.lineUp(exchange.lane, intake.hasBacklog() ? new Backlog(exchange.caller) : exchange.caller, exchange,
-                waitedNanos);
+        Object caller = exchange.isBatch() ? new Batches(exchange.caller) : exchange.caller;
+        loop.lineUp(exchange.lane, intake.hasBacklog() ? new Backlog(caller) : caller, exchange, waitedNanos);
     }
 
     /** Whether it may take on another request. A stream's calls are bounded by their lanes' room alone. */
@@ -285,6 +290,7 @@ final class Connection implements Transport.Receiver {
             return;
         }
         charge(exchange, exchange.charge(lastReadBytes));
+        exchange.takeShare();
         exchange.handle();
     }
 
@@ -296,6 +302,7 @@ final class Connection implements Transport.Receiver {
     /** Takes the answer to a request that was started. */
     void finish(Exchange exchange, Response response) {
         underWayBytes -= exchange.cost;
+        exchange.leaveShare();
         if (response.status() < 300 && exchange.lane == Lane.NOTIFICATIONS) recognize();
         loop.readClock();
         int bytes = answer(exchange, response);
@@ -311,6 +318,7 @@ final class Connection implements Transport.Receiver {
         int status = writer.load(exchange, response);
         int bytes = writer.bodyLength();
         exchange.answered = true;
+        if (status == TOO_MANY_REQUESTS) exchange.countRefusal();
         exchange.endpoint.record(status, loop.nowNanos() - exchange.startNanos());
         if (exchange.isVersion10 && writer.rest() != null) exchange.keepAlive = false;
         intake.answered(exchange);

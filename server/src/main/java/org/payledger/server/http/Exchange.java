@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Gateway;
+import org.payledger.server.fairness.Share;
 
 /** One request on a connection, or one call in its stream, from its head until its answer is written. */
 final class Exchange implements Request, Admission.Waiter, BiConsumer<Response, @Nullable Throwable> {
@@ -63,6 +64,9 @@ final class Exchange implements Request, Admission.Waiter, BiConsumer<Response, 
     Exchange later;
 
     private final long startNanos;
+    /** Its key's share, once it has started, and what that was charged. */
+    private @Nullable Share share;
+    private int sharedCost;
     private @Nullable Head head;
     private @Nullable Fields parsedBody;
     private byte[] body = EMPTY;
@@ -186,6 +190,50 @@ final class Exchange implements Request, Admission.Waiter, BiConsumer<Response, 
     @Override
     public boolean isWaiting() {
         return connection.isWaiting(this);
+    }
+
+    @Override
+    public boolean isHeldBack() {
+        Share own = isWaiting() ? findShare() : null;
+        return own != null && own.holdsBack(isBatch());
+    }
+
+    @Override
+    public boolean isSlight() {
+        Share own = isWaiting() ? findShare() : null;
+        return own != null && own.cost() + (long) BODY_WEIGHT * bodyLength < Admission.TURN_BYTES;
+    }
+
+    @Override
+    public @Nullable Share share() {
+        return share;
+    }
+
+    /** Of the writes, only a batch may be large. */
+    boolean isBatch() {
+        return lane == Lane.WRITES && endpoint.route().maxBodyBytes() > Limits.BODY_BYTES;
+    }
+
+    void takeShare() {
+        share = findShare();
+        sharedCost = cost;
+        if (share != null) share.requestStarted(isBatch(), sharedCost);
+    }
+
+    void leaveShare() {
+        if (share != null) share.requestFinished(isBatch(), sharedCost);
+    }
+
+    void countRefusal() {
+        // Anyone can make up keys, and each would leave its metrics behind.
+        Share own = credential != null && credential.isKnown() ? findShare() : share;
+        if (own != null) own.countRefusal();
+    }
+
+    private @Nullable Share findShare() {
+        if (lane != Lane.WRITES || credential == null) return null;
+        Loop loop = connection.loop;
+        return loop.shares().of(credential.actor(), loop.guard().grantedTo(credential).maxInFlight());
     }
 
     @Override

@@ -6,7 +6,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /** All that an API key may do. */
-record Grant(Permission role, Set<Scope> scopes) {
+record Grant(Permission role, Set<Scope> scopes, int maxInFlight) {
     /** @throws Problem unless it has the role, or one of the scopes that may stand in for that */
     void require(Permission needed, Collection<Scope> instead) {
         if (role.includes(needed) || !Collections.disjoint(scopes, instead)) return;

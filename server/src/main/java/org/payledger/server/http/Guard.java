@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.payledger.server.fairness.Share;
 
 /**
  * Checks the API keys of one event loop's requests. It judges each by its head, so that nothing is held for a caller who
@@ -103,7 +104,9 @@ final class Guard {
     /** The role is read first, so a key that has just become known has its scopes too. */
     private Grant grantOf(String key) {
         Permission role = authenticator.permissionOf(key);
-        return new Grant(role, role == Permission.PUBLIC ? Set.of() : authenticator.scopesOf(key));
+        return role == Permission.PUBLIC
+                ? new Grant(role, Set.of(), Share.NO_LIMIT)
+                : new Grant(role, authenticator.scopesOf(key), authenticator.maxInFlightOf(key).orElse(Share.NO_LIMIT));
     }
 
     private Credential judge(byte[] header, String key) {

@@ -25,6 +25,7 @@ import java.util.function.IntSupplier;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Gateway;
+import org.payledger.server.fairness.Usage;
 
 /** A listening socket and its connections. It borrows the event loops, and leaves them running when it closes. */
 public final class HttpServer implements AutoCloseable {
@@ -52,18 +53,20 @@ public final class HttpServer implements AutoCloseable {
     private final Acceptor acceptor;
     private final List<Future<?>> sweepers = new ArrayList<>();
     private final Placement placement;
+    private final Usage usage;
 
     /** Binds the address, or throws the reason why it could not. */
     public HttpServer(Listener listener, Routes routes, Function<EventLoop, Gateway> gateways,
             Authenticator authenticator, PrometheusMeterRegistry registry) throws IOException {
         this.listener = listener;
         this.router = new Router(routes, registry);
+        usage = new Usage(registry);
         Limits limits = listener.limits();
         List<IoEventLoop> workers = StreamSupport.stream(listener.loops().spliterator(), false)
                 .limit(Math.max(1, limits.memoryBytes() / LEAST_MEMORY_BYTES)).map(IoEventLoop.class::cast).toList();
         long memoryBytes = Math.max(LEAST_MEMORY_BYTES, limits.memoryBytes() / workers.size());
         for (IoEventLoop worker : workers) {
-            loops.add(new Loop(worker, gateways.apply(worker), new Guard(authenticator), memoryBytes,
+            loops.add(new Loop(worker, gateways.apply(worker), new Guard(authenticator), usage, memoryBytes,
                     limits.roomBytes()));
         }
         placement = new Placement(loops.stream().<IntSupplier>map(loop -> loop::requestsStarted).toList());
@@ -80,11 +83,16 @@ public final class HttpServer implements AutoCloseable {
         for (Loop loop : loops) {
             sweepers.add(loop.eventLoop().scheduleWithFixedDelay(() -> closeStalled(loop), periodNanos, periodNanos,
                     TimeUnit.NANOSECONDS));
+            sweepers.add(loop.eventLoop().scheduleWithFixedDelay(loop.shares()::sweep, 1, 1, TimeUnit.MINUTES));
         }
     }
 
     public InetSocketAddress address() {
         return acceptor.address();
+    }
+
+    public Usage usage() {
+        return usage;
     }
 
     /** Cuts each stream, and ends each other connection after its next answer, so that its caller connects anew, perhaps to another node. */

@@ -59,6 +59,14 @@ final class Line {
         return byArrival.getFirst().sinceNanos;
     }
 
+    Waiter first() {
+        return byJoining.getFirst().waiter;
+    }
+
+    Waiter last() {
+        return byJoining.getLast().waiter;
+    }
+
     Waiter takeFirst() {
         return take(byJoining.getFirst());
     }

@@ -10,6 +10,8 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Queue;
 import org.payledger.ledger.gateway.Gateway;
+import org.payledger.server.fairness.Shares;
+import org.payledger.server.fairness.Usage;
 
 /**
  * What the connections of one event loop share. Parsing, starting and answering are done in <b>turns</b>, each a few
@@ -31,6 +33,7 @@ final class Loop {
     private final IoEventLoop eventLoop;
     private final Gateway gateway;
     private final Guard guard;
+    private final Shares shares;
     private final ByteBuffer input = ByteBuffer.allocateDirect(Socket.READ_BYTES);
     private final AnswerWriter writer = new AnswerWriter();
     private final Occupancy occupancy;
@@ -50,10 +53,14 @@ final class Loop {
     private int parsedAtOnce;
     private int requestsStarted;
 
-    Loop(IoEventLoop eventLoop, Gateway gateway, Guard guard, long memoryBytes, int roomBytes) {
+    Loop(IoEventLoop eventLoop, Gateway gateway, Guard guard, Usage usage, long memoryBytes, int roomBytes) {
         this.guard = guard;
         this.eventLoop = eventLoop;
         this.gateway = gateway;
+        shares = new Shares(usage, System::nanoTime, task -> eventLoop.execute(() -> {
+            task.run();
+            wake();
+        }));
         occupancy = new Occupancy(memoryBytes);
         lanes = Arrays.stream(LANES)
                 .map(lane -> new Admission(lane, roomBytes, memoryBytes / 4, this::readClock))
@@ -78,6 +85,10 @@ final class Loop {
 
     Guard guard() {
         return guard;
+    }
+
+    Shares shares() {
+        return shares;
     }
 
     /** What every socket reads into. */
@@ -107,13 +118,14 @@ final class Loop {
     }
 
     /** Whether a request may start without passing any that waits. Pages always wait for their turn. */
-    boolean needsNoLine(Lane lane) {
+    boolean needsNoLine(Exchange exchange) {
+        Lane lane = exchange.lane;
         // A backlog of connections is a line too, but one in which nothing could be refused.
         if (!readyKnown.isEmpty() && nowNanos - readySinceNanos > BACKLOG_NANOS) return false;
         for (int earlier = 0; earlier <= lane.ordinal(); earlier++) {
             if (lanes[earlier].hasWaiters()) return false;
         }
-        return !lane.hasPages() && admission(lane).hasRoom();
+        return !lane.hasPages() && admission(lane).mayStart(exchange);
     }
 
     void countRequest() {
@@ -190,7 +202,7 @@ final class Loop {
         anyWaited = false;
         for (Admission lane : lanes) {
             anyWaited |= lane.hasWaiters();
-            more |= lane.hasWaiters() && lane.hasRoom();
+            more |= lane.canStartAny();
         }
         turnDue = more || !readyKnown.isEmpty() || !readyStrangers.isEmpty();
         if (turnDue) {

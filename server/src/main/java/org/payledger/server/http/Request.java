@@ -5,6 +5,7 @@ import java.net.InetAddress;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Gateway;
+import org.payledger.server.fairness.Share;
 
 /**
  * A whole request whose caller has the route's permission. It lets go of its headers and body when its handler returns,
@@ -71,6 +72,10 @@ public sealed interface Request permits Exchange {
 
     /** Says that it takes this many times as long as a payment, since it calls the shards in turn. To be called as the above. */
     void expectLengths(int count);
+
+    /** Where the items of a batch take their places. Null unless it is a write with an API key. */
+    @Nullable
+    Share share();
 
     /** When the request's head arrived, by {@link System#nanoTime}. */
     long startNanos();

@@ -1,0 +1,40 @@
+package org.payledger.server.fairness;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link Share} of each API key that writes through one event loop. It belongs to that loop. */
+public final class Shares {
+    private final Usage usage;
+    private final LongSupplier nanos;
+    private final Executor loop;
+    private final Map<Long, Share> byKey = new HashMap<>();
+    private long lastKey;
+    private @Nullable Share last;
+
+    /** @param loop runs a task after the work at hand, and then looks again at the requests in line */
+    public Shares(Usage usage, LongSupplier nanos, Executor loop) {
+        this.usage = usage;
+        this.nanos = nanos;
+        this.loop = loop;
+    }
+
+    /** @param key the digits of its id, as a number */
+    public Share of(long key, int maxInFlight) {
+        if (last == null || key != lastKey) {
+            last = byKey.computeIfAbsent(key, _ -> new Share(usage.of(key), nanos, loop));
+            lastKey = key;
+        }
+        last.limitTo(maxInFlight);
+        return last;
+    }
+
+    /** Forgets the keys that have done nothing since the last call. */
+    public void sweep() {
+        last = null;
+        byKey.values().removeIf(Share::takeIdleness);
+    }
+}
