@@ -13,6 +13,8 @@
 #   second-killed    the same, but it is started at once
 #   slow-leader      shard 0's leader runs for 10 ms in every 100 under that load
 #   lagging-leader   a real-time process takes SHARE (default 67) percent of its core instead, in turns of 3 ms. Needs root
+#   slow-processor   its JVM goes back to interpreting instead, which slows it without taking any of its time
+#   cold-follower    it pauses for 5 s as soon as a follower that was killed and started is listed as caught up
 #   other-key        one API key pays RATE (default 1000) a second, alone and then beside another's flood of batches
 #   start            the nodes are new, and later one restarts under a fifth of that load
 #
@@ -27,7 +29,7 @@ rate=${RATE:-25000}
 read -ra cores <<<"${CORES:-0 1 2 3-$(($(nproc) - 1))}"
 dir=$(mktemp -d)
 pids=()
-trap 'kill -9 $(jobs -p) 2>/dev/null || true; wait 2>/dev/null; [[ -z ${KEEP:-} ]] || cp "$dir"/log-* "$KEEP"; rm -rf "$dir"' EXIT
+trap 'kill -9 "${pids[@]}" $(jobs -p) 2>/dev/null || true; wait 2>/dev/null; [[ -z ${KEEP:-} ]] || cp "$dir"/log-* "$KEEP"; rm -rf "$dir"' EXIT
 
 address() { echo "127.0.0.1:$((port + 2 * $1))"; }
 
@@ -103,10 +105,16 @@ load() {
   until (($(seconds_measured) >= 3)); do kill -0 "$bench"; sleep 0.02; done
 }
 
+secret_of() { sed -n "s/.*\"$1\" *: *\"\([^\"]*\)\".*/\1/p" "$dir/cluster.json"; }
+
+status_at() { curl -sf -m 2 -H "Authorization: Bearer $(secret_of api_key)" "http://$(address "$1")/v1/status" | tr -d ' \n'; }
+
+leader_now() { status_at 0 | grep -oE '"leader":[0-9]+' | sed -n '1s/.*://p'; }
+
 # Whether some node can read an account that has a part on every shard.
 serves() {
   local node
-  for node in 0 1 2; do
+  for node in ${asked:-0 1 2}; do
     curl -sf -m 2 -o /dev/null -H "Authorization: Bearer $key" "http://$(address $node)/v1/accounts/fees:USD" && return
   done
 }
@@ -115,7 +123,7 @@ serves() {
 recovery() {
   local from key
   began=$EPOCHREALTIME from=$(seconds_measured)
-  key=$(sed -n 's/.*"api_key" *: *"\([^"]*\)".*/\1/p' "$dir/cluster.json")
+  key=$(secret_of api_key)
   SECONDS=0
   until serves; do
     ((SECONDS < 30)) || { echo "no answer within 30 s" && return; }
@@ -157,18 +165,22 @@ pay_as() {
   local key=$1 urls=() node
   for node in $2; do urls+=(--url "http://$(address "$node")"); done
   shift 2
-  PAYLEDGER_API_KEY=$key PAYLEDGER_JAVA_OPTS=-Xmx1g "$own" bench "${urls[@]}" --shared --payments-alone --customers 20000 \
-    --merchants 1000 --warm-up 3 "$@" 2>>"$dir/log-load" | tail -2 |
+  PAYLEDGER_API_KEY=$key PAYLEDGER_WEBHOOK_SECRET=$(secret_of webhook_secret) PAYLEDGER_JAVA_OPTS=-Xmx1g \
+    "$own" bench "${urls[@]}" --shared --payments-alone --customers 20000 \
+    --merchants 1000 --warm-up 2 --seconds "${AFTER:-6}" "$@" 2>>"$dir/log-load" | tail -2 |
     sed 's/.* s: //; s/, longest.*//; s/, own CPU.*//; s/checked.*: //' | paste -sd ' '
 }
 
-flood_as() { pay_as "$1" "$2" --batch 1000 --flat-out --seconds "$3"; }
+flood_as() { pay_as "$@" --batch 1000 --flat-out; }
 
-# The arguments are a title, the nodes of the polite key, and the key and nodes of the flood.
+politely() { pay_as "$polite" "$@" --rate "${RATE:-1000}"; }
+
+# The arguments are a title, the key and the nodes of a flood, and the load that runs at the same time.
 beside_flood() {
-  flood_as "$3" "$4" 14 >"$dir/flood" &
-  sleep 4
-  echo "$1: $(pay_as "$polite" "$2" --rate "${RATE:-1000}" --seconds 7)"
+  local at
+  at=$(date -ud '+4 seconds' +%FT%TZ)
+  flood_as "$2" "$3" --start-at "$at" >"$dir/flood" &
+  echo "$1: $("${@:4}" --start-at "$at")"
   wait $!
   echo "  the flood: $(<"$dir/flood")"
 }
@@ -177,17 +189,14 @@ case ${1:-} in
 other-key)
   found '"warm_up_seconds": 0'
   polite=$(new_key polite) greedy=$(new_key greedy)
-  pay_as "$polite" '0 1 2' --rate 5000 --seconds "${WARM_UP:-10}" >/dev/null
-  flood_as "$greedy" '0 1 2' "${WARM_UP:-10}" >/dev/null
-  echo "a lone flood: $(flood_as "$greedy" '0 1 2' 6)"
-  flood_as "$polite" '0 1 2' 6 >"$dir/flood" &
-  echo "two floods: $(flood_as "$greedy" '0 1 2' 6)"
-  wait $!
-  echo "  and: $(<"$dir/flood")"
-  echo "quiet: $(pay_as "$polite" '0 1 2' --rate "${RATE:-1000}" --seconds 7)"
-  beside_flood "beside a flood" '0 1 2' "$greedy" '0 1 2'
-  beside_flood "on another node" 2 "$greedy" '0 1'
-  [[ -z ${LIMIT:-} ]] || beside_flood "with max_in_flight" '0 1 2' "$(new_key limited --max-in-flight "$LIMIT")" '0 1 2'
+  beside_flood "warming up" "$greedy" '0 1 2' politely '0 1 2' >/dev/null
+  flood_as "$greedy" '0 1 2' >/dev/null
+  echo "quiet: $(politely '0 1 2')"
+  beside_flood "beside a flood" "$greedy" '0 1 2' politely '0 1 2'
+  beside_flood "on another node" "$greedy" '0 1' politely 2
+  echo "a lone flood: $(flood_as "$greedy" '0 1 2')"
+  beside_flood "a second flood" "$greedy" '0 1 2' flood_as "$polite" '0 1 2'
+  [[ -z ${LIMIT:-} ]] || beside_flood "with a limit" "$(new_key limited --max-in-flight "$LIMIT")" '0 1 2' politely '0 1 2'
   ;;
 flood) five_times ;;
 client-flood) five_times --client ;;
@@ -218,10 +227,36 @@ second-paused | second-rebooted | second-killed)
   esac
   recovery
   ;;
+cold-follower)
+  SHARDS=1 found_for_kills
+  load $((${AFTER:-40} + 3))
+  leader=$(leader_now) cold=$(((leader + 1) % 3)) asked=$(((leader + 2) % 3))
+  stop $cold
+  sleep "${DOWN:-3}"
+  start $cold
+  until status_at $asked | grep -qE '"caught_up":\[[0-9],[0-9],[0-9]\]'; do kill -0 "$bench"; sleep 0.05; done
+  kill -STOP "${pids[leader]}"
+  (sleep 5 && kill -CONT "${pids[leader]}") &
+  recovery
+  ;;
+slow-processor)
+  SHARDS=1 NODE_OPTS="-XX:+EnableDynamicAgentLoading ${NODE_OPTS:-}" found '"warm_up_seconds": 0'
+  load $((8 + ${AFTER:-35}))
+  leader=$(leader_now) from=$(seconds_measured)
+  "${JAVA_HOME:+$JAVA_HOME/bin/}java" "$(dirname "$0")/Interpret.java" "${pids[leader]}" "$dir"
+  began=$EPOCHREALTIME
+  while kill -0 "$bench" 2>/dev/null && ! grep -q 'is FOLLOWING' <(grep -E 'is (LEADING|FOLLOWING)' "$dir/log-$leader" | tail -1); do
+    sleep 0.05
+  done
+  echo "it led for $(since) more"
+  wait "$bench" || true
+  each_p99 "$from"
+  tail -1 "$dir/log-load" | sed 's/.*: //'
+  ;;
 slow-leader | lagging-leader)
   found '"warm_up_seconds": 0'
   load $((8 + ${AFTER:-25}))
-  leader=$("$payledger" status --dir "$dir" --json | grep -m 1 -oE '"leader" *: *[0-9]+' | tr -dc 0-9 || true)
+  leader=$(leader_now)
   from=$(seconds_measured)
   if [[ $1 == slow* ]]; then
     while kill -STOP "${pids[leader]}" && sleep 0.088 && kill -CONT "${pids[leader]}"; do sleep 0.008; done 2>/dev/null &
@@ -250,7 +285,7 @@ start)
   echo "failures to warm up: $(cat "$dir"/log-? | grep -c 'Could not warm up')"
   ;;
 *)
-  echo "usage: $0 flood|client-flood|partition|all-killed|second-paused|second-rebooted|second-killed|slow-leader|lagging-leader|other-key|start" >&2
+  echo "usage: $0 flood|client-flood|partition|all-killed|second-paused|second-rebooted|second-killed|slow-leader|lagging-leader|slow-processor|cold-follower|other-key|start" >&2
   exit 2
   ;;
 esac

@@ -879,6 +879,11 @@ paths:
                   type: array
                   items: {$ref: '#/components/schemas/Scope'}
                   description: The writes that the key may make beyond its role, which must be `read-only` or `payments`.
+                max_in_flight:
+                  type: integer
+                  minimum: 1
+                  maximum: 100000
+                  description: The most writes that the key may have under way on each thread of a node. Each item of a batch counts.
                 secret:
                   type: string
                   pattern: '^plk_[0-9a-fA-F]{48}$'
@@ -1984,6 +1989,7 @@ components:
         name: {type: string}
         role: {$ref: '#/components/schemas/Role'}
         scopes: {type: array, items: {$ref: '#/components/schemas/Scope'}, description: Absent if it has none.}
+        max_in_flight: {type: integer, description: Absent if it has no limit.}
         enabled: {type: boolean, description: 'False once it is revoked, and after a restore or a forced quorum until it is turned on.'}
         created: {$ref: '#/components/schemas/Time', description: Absent for the key that the cluster began with.}
         secret: {type: string}

@@ -55,6 +55,7 @@ public final class Gossip {
         private volatile boolean askAgain;
         private volatile boolean warm;
         private volatile long slowness = Slowness.UNKNOWN;
+        private volatile Slowness.@Nullable Lately slownessLately;
         /** Null if its release does not say. */
         private volatile @Nullable Hindrance hindrance;
         /** The version of the map that the last answered ping named. */
@@ -120,7 +121,7 @@ public final class Gossip {
                 .encode(new Pong(clock.ownMicros(), maps.current().version(), maps.statedVersion(),
                         fitToLead.get(), warmth.isWarm(), slowness.nanos(), sightings.own(), clock.jumpMicros(),
                         hindrance.get(), clock.tieBreak.memoryOf(network.self()), loop.nanoTime() / 1000,
-                        copies.get()));
+                        copies.get(), slowness.lately()));
         network.serve(Service.CLUSTER, (from, request, responder) -> {
             switch (Codec.of(Question.class).decode(request)) {
                 case Question.Ping(long version) -> {
@@ -291,15 +292,35 @@ public final class Gossip {
 
     /** Whether one node's machine holds it up far more than another's does. Each is this node or a neighbour. */
     boolean isHindered(int node, int comparedWith) {
+        return isHeldUp(node, comparedWith) || isFarSlower(node, comparedWith);
+    }
+
+    private boolean isHeldUp(int node, int comparedWith) {
         Hindrance own = hindranceOf(node);
         Hindrance other = hindranceOf(comparedWith);
         return own != null && other != null && own.isFarWorseThan(other) && !hidesStalls(comparedWith);
     }
 
+    /** The order of regions outweighs a processor's speed. So do stalls and a slow disk, or two nodes could hand over to each other. */
+    private boolean isFarSlower(int node, int comparedWith) {
+        Slowness.Lately own = slownessLatelyOf(node);
+        Slowness.Lately other = slownessLatelyOf(comparedWith);
+        Hindrance others = hindranceOf(comparedWith);
+        return own != null && other != null && own.isFarSlowerThan(other) && others != null && !others.harms()
+                && !hidesStalls(comparedWith) && maps.current().regions() == null;
+    }
+
+    private Slowness.@Nullable Lately slownessLatelyOf(int node) {
+        if (node == network.self()) return slowness.lately();
+        return isAnswering(node) ? contact(node).slownessLately : null;
+    }
+
     /** A sentence for an operator, if this node's machine is far worse than that of a neighbour. */
     public @Nullable String describeHindrance() {
-        return neighbours.stream().anyMatch(other -> isHindered(network.self(), other))
-                ? hindrance.get().describe()
+        if (neighbours.stream().anyMatch(other -> isHeldUp(network.self(), other))) return hindrance.get().describe();
+        return neighbours.stream().anyMatch(other -> isFarSlower(network.self(), other))
+                ? "its processor is slow: another node has lately done the same work over twice as fast,"
+                        + " so it leaves the lead to other nodes"
                 : null;
     }
 
@@ -343,7 +364,10 @@ public final class Gossip {
 
     private void tick(boolean working) {
         warmth.look(working);
+        Slowness.Lately before = slowness.lately();
         slowness.measure();
+        if (before != null && Objects.requireNonNull(slowness.lately()).surelyNanos() > before.surelyNanos())
+            tellIfHindered();
         followMap();
         clock.remember(witnesses);
         boolean due = ++ticks % TICKS_PER_PING == 0;
@@ -428,6 +452,7 @@ public final class Gossip {
         contact.copies = Objects.requireNonNullElse(pong.copies(), List.of());
         contact.warm = pong.warm();
         contact.slowness = pong.slowness();
+        contact.slownessLately = pong.slownessLately();
         contact.hindrance = pong.hindrance();
         contact.heardNanos = loop.nanoTime();
         heardNanos = contact.heardNanos;

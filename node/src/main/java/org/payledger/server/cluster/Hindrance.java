@@ -28,8 +28,12 @@ record Hindrance(int stalledPercent, int writeMillis, @Since(value = 7, ignorabl
         return harmed == null ? stalledPercent >= HARMFUL_PERCENT : harmed;
     }
 
+    boolean harms() {
+        return stallsHarm() || writeMillis >= HARMFUL_MILLIS;
+    }
+
     boolean isFarWorseThan(Hindrance other) {
-        return (stallsHarm() || writeMillis >= HARMFUL_MILLIS) && severity() >= FAR_WORSE * other.severity();
+        return harms() && severity() >= FAR_WORSE * other.severity();
     }
 
     /** Whether the node's own callers would do better at the other. A slow disk holds up only the shards that a node leads. */

@@ -44,7 +44,8 @@ sealed interface Question {
             @Since(value = 6, ignorable = true) @Nullable Hindrance hindrance,
             @Since(value = 7, ignorable = true) @Nullable Long rememberedMicros,
             @Since(value = 7, ignorable = true) @Nullable Long monotonicMicros,
-            @Since(value = 8, ignorable = true) @Nullable List<Integer> copies) {}
+            @Since(value = 8, ignorable = true) @Nullable List<Integer> copies,
+            @Since(value = 8, ignorable = true) Slowness.@Nullable Lately slownessLately) {}
 
     record Reports(List<NodeReport> reports) {}
 

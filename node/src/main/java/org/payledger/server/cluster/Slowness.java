@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How long this machine takes over a fixed piece of work, and which replica of a shard should therefore lead it. The
@@ -20,22 +21,61 @@ final class Slowness {
     /** A leader stays unless the move would lighten the heavier burden by this factor. */
     private static final double WORTHWHILE = 1.25;
 
+    /** A core that it shares with another thread makes a machine at most twice as slow, so no change of role comes to this. */
+    private static final double FAR_SLOWER = 2.5;
+    /** An interruption spoils single samples, so a machine is only as slow as the quickest of so many in a row. */
+    private static final int SURELY = 12;
+    /** Far fewer, so that a machine which slows together with another has said so before that one is sure. */
+    private static final int PERHAPS = 3;
+    /** A machine that comes and goes does not get the lead back each time. */
+    private static final int REMEMBERED = 100;
+
+    /**
+     * The worst of the last ten seconds, for a machine that slows too much to wait for the median.
+     *
+     * @param perhapsNanos is remembered for longer, so that machines which recover together never look apart
+     */
+    record Lately(long surelyNanos, long perhapsNanos) {
+        boolean isFarSlowerThan(Lately other) {
+            return other.perhapsNanos > 0 && surelyNanos >= FAR_SLOWER * other.perhapsNanos;
+        }
+    }
+
     private final LongSupplier probeNanos;
     private final long[] samples = new long[SAMPLES];
     private int next;
+    private volatile @Nullable Lately lately;
     private volatile long nanos = UNKNOWN;
 
     Slowness(LongSupplier probeNanos) {
         this.probeNanos = probeNanos;
     }
 
-    /** Call it several times a second. */
+    /** Call it ten times a second. */
     void measure() {
-        samples[next++] = probeNanos.getAsLong();
-        if (next < SAMPLES) return;
-        next = 0;
-        Arrays.sort(samples);
-        nanos = samples[SAMPLES / 2];
+        samples[next] = probeNanos.getAsLong();
+        next = (next + 1) % SAMPLES;
+        if (next == 0) nanos = Arrays.stream(samples).sorted().toArray()[SAMPLES / 2];
+        if (next == 0 || lately != null)
+            lately = new Lately(worst(SURELY, REMEMBERED), worst(PERHAPS, SAMPLES - 2 * SURELY));
+    }
+
+    /** Null for the first 15 s, in which the work may not have been compiled. */
+    @Nullable
+    Lately lately() {
+        return lately;
+    }
+
+    /** The highest figure that so many samples in a row have reached, among the runs that ended within the latest few. */
+    private long worst(int inARow, int latest) {
+        long worst = 0;
+        for (int end = 1; end <= latest; end++) {
+            long quickest = Long.MAX_VALUE;
+            for (int age = end; age < end + inARow; age++)
+                quickest = Math.min(quickest, samples[Math.floorMod(next - age, SAMPLES)]);
+            worst = Math.max(worst, quickest);
+        }
+        return worst;
     }
 
     long nanos() {

@@ -17,17 +17,18 @@ final class Pace {
     static final long PERIOD_NANOS = SECONDS.toNanos(4);
 
     /** More would give the batches more of the cluster, and everyone else a longer wait. See {@code journal/fair-keys.md}. */
-    private static final double BASES = Double.parseDouble(System.getProperty("bases", "2.5"));
+    private static final double BASES = Double.parseDouble(System.getProperty("bases", "3"));
     /** No lane has room for more. */
     private static final int MOST = 1 << 16;
-    private static final double MOST_GROWTH = 1.25;
-    private static final double LEAST_KEPT = 0.7;
+    private static final double MOST_GROWTH = 1.4;
+    private static final double LEAST_KEPT = 0.75;
     /** Every loop gains this much in a round, so one whose base seems a little lower than the others' is not starved. */
     private static final int STEP = 4;
-    private static final long SHORTEST_ROUND_NANOS = MILLISECONDS.toNanos(15);
+    /** The base is the least of many rounds, so shorter ones would put it far below the usual time. */
+    private static final long SHORTEST_ROUND_NANOS = MILLISECONDS.toNanos(40);
     /** A probe must outlast the queues, and then a whole round. */
     private static final int PROBE_BASES = 6;
-    private static final long SHORTEST_PROBE_NANOS = MILLISECONDS.toNanos(80);
+    private static final long SHORTEST_PROBE_NANOS = MILLISECONDS.toNanos(130);
     /** How fast the window opens once the key need not give way. A short lull in the others' writes then lets no flood in. */
     private static final long DOUBLING_NANOS = MILLISECONDS.toNanos(100);
     private static final long UNKNOWN = Long.MAX_VALUE / PROBE_BASES;

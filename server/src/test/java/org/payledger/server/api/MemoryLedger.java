@@ -191,7 +191,7 @@ public class MemoryLedger {
         return new Gateway(new ShardPort() {
             @Override
             public CompletableFuture<byte[]> send(int shard, Access access, byte[] frame) {
-                return CompletableFuture.supplyAsync(() -> deliver(shard, access, frame), loop);
+                return before(access).thenApplyAsync(_ -> deliver(shard, access, frame), loop);
             }
 
             @Override
@@ -209,6 +209,11 @@ public class MemoryLedger {
                 loop.schedule(task, delayMillis, TimeUnit.MILLISECONDS);
             }
         }, RULES, () -> known, () -> clusterVersion);
+    }
+
+    /** What a frame waits for on its way to a shard. */
+    CompletableFuture<?> before(ShardPort.Access access) {
+        return CompletableFuture.completedFuture(access);
     }
 
     private byte[] deliver(int number, ShardPort.Access access, byte[] frame) {

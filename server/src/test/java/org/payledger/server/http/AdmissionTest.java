@@ -36,6 +36,37 @@ class AdmissionTest {
         return new Admission(lane, ROOM, 1000L * ROOM, () -> 0);
     }
 
+    @Test
+    void aSlightRequestNeedsNoRoomAndOneThatIsHeldBackIsPassedOver() {
+        List<String> started = new ArrayList<>();
+        record Named(String name, boolean isHeldBack, boolean isSlight,
+                List<String> started) implements Admission.Waiter {
+            @Override
+            public boolean isWaiting() {
+                return true;
+            }
+
+            @Override
+            public void start() {
+                started.add(name);
+            }
+
+            @Override
+            public void refuse() {}
+        }
+        admission.started(ROOM);
+        admission.join("a", new Named("held back", true, true, started));
+        admission.join("b", new Named("large", false, false, started));
+        admission.join("c", new Named("slight", false, true, started));
+        admission.startSome();
+        assertThat(started).containsExactly("slight");
+        admission.finished(ROOM, 0, true);
+        admission.startSome();
+        assertThat(started).containsExactly("slight", "large");
+        assertThat(admission.canStartAny()).isFalse();
+        assertThat(admission.hasWaiters()).isTrue();
+    }
+
     private void offer(String caller, int count) {
         int arrived = millis;
         for (int i = 0; i < count; i++) {

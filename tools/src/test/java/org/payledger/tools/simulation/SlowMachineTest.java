@@ -12,7 +12,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.simulator.SimulatedProcess;
 import org.payledger.simulator.Simulation;
-import org.payledger.testkit.KnownIssue;
 import org.payledger.tools.chaos.history.Operation.OpenAccount;
 import org.payledger.tools.chaos.history.Operation.Pay;
 import org.payledger.tools.chaos.history.Operation.ReadPage;
@@ -170,7 +169,6 @@ final class SlowMachineTest {
     }
 
     @Test
-    @KnownIssue(symptom = "the leaders after five seconds")
     void aLeaderWhoseProcessorSlowsHandsOverWithinFiveSeconds() {
         try (var script = new Script(1)) {
             int slow = script.cluster.map().preferredLeaderOf(0);
@@ -179,6 +177,48 @@ final class SlowMachineTest {
             setMicrosPerTurn(script.cluster, slow, 400);
             script.runFor(5);
             assertThat(script.cluster.leadersOf(0)).as("the leaders after five seconds").doesNotContain(slow);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void aLeaderWhoseProcessorComesAndGoesHandsOverWithinTwoSecondsAndOnlyOnce(long seed) {
+        try (var script = new Script(seed)) {
+            Cluster cluster = script.cluster;
+            int slow = cluster.map().preferredLeaderOf(0);
+            cluster.ids().forEach(id -> setMicrosPerTurn(cluster, id, 100));
+            script.runFor(35);
+            assertThat(cluster.leadersOf(0)).containsExactly(slow);
+            setMicrosPerTurn(cluster, slow, 300);
+            script.runFor(2);
+            List<Integer> heir = cluster.leadersOf(0);
+            assertThat(heir).hasSize(1).doesNotContain(slow);
+            assertOnlyThisIsNamed(cluster, slow, "its processor is slow");
+            for (int second = 0; second < 60; second++) {
+                setMicrosPerTurn(cluster, slow, second % 8 < 6 ? 100 : 300);
+                script.runFor(1);
+                assertThat(cluster.leadersOf(0)).isEqualTo(heir);
+            }
+            setMicrosPerTurn(cluster, slow, 100);
+            assertLeadsAgain(cluster, slow);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void leadershipStaysWhenAllProcessorsSlowAndRecoverTogether(long seed) {
+        try (var script = new Script(seed)) {
+            Cluster cluster = script.cluster;
+            int usual = cluster.map().preferredLeaderOf(0);
+            cluster.ids().forEach(id -> setMicrosPerTurn(cluster, id, 100));
+            script.runFor(35);
+            for (int tenth = 0; tenth < 250; tenth++) {
+                long micros = tenth < 40 ? 500 : 100;
+                cluster.ids().forEach(id -> setMicrosPerTurn(cluster, id, micros));
+                cluster.scheduler.runFor(Duration.ofMillis(100));
+                assertThat(cluster.leadersOf(0)).containsExactly(usual);
+                assertThat(cluster.ids()).allMatch(id -> problemsOf(cluster, id).isEmpty());
+            }
         }
     }
 
