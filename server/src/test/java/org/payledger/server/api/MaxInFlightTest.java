@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -89,7 +90,8 @@ class MaxInFlightTest {
     }
 
     @Test
-    void aWriteBeyondTheLimitGets429AndRecordsNothingWhileOtherKeysGoOn() {
+    @Timeout(60)
+    void aWriteBeyondTheLimitGets429AndRecordsNothingWhileOtherKeysGoOn() throws InterruptedException {
         Answer key = create("2");
         var held = new CompletableFuture<Boolean>();
         gate = held;
@@ -100,7 +102,8 @@ class MaxInFlightTest {
                                 bearer(key.text("secret")), "Idempotency-Key: " + name));
             }
             String refusal = "payledger_key_overloaded_total{key=\"" + key.text("id") + "\"} 1.0";
-            await(() -> node.get("/metrics").body().contains(refusal));
+            while (!node.get("/metrics").body().contains(refusal))
+                Thread.sleep(50);
             gate = CompletableFuture.completedFuture(true);
             assertThat(node.pay("another's", 10).status()).isEqualTo(201);
             held.complete(true);
