@@ -36,6 +36,7 @@ final class Batch extends Answers {
     private final @Nullable Share share;
     /** The items that hold a place in that. */
     private final BitSet placed = new BitSet();
+    private long[] placedNanos = {};
     private @Nullable Answer[] answers = {};
     private int missing;
     private int lastEcho = -1;
@@ -81,7 +82,7 @@ final class Batch extends Answers {
         missing--;
         if (share != null && placed.get(item)) {
             placed.clear(item);
-            share.itemFinished();
+            share.itemFinished(placedNanos[item]);
         }
         if (going) goOn();
     }
@@ -101,6 +102,7 @@ final class Batch extends Answers {
         if (items.size() > ITEMS)
             throw Problem.tooLarge(Problem.quote(field) + " may have at most " + ITEMS + " items");
         answers = new Answer[items.size()];
+        if (share != null) placedNanos = new long[items.size()];
         missing = items.size();
         startFrom(0, items, starter);
     }
@@ -128,7 +130,7 @@ final class Batch extends Answers {
     private void takePlace(int item) {
         if (share == null || answers[item] != null) return;
         placed.set(item);
-        share.itemStarted();
+        placedNanos[item] = share.itemStarted();
     }
 
     private void attempt(int item, Runnable start) {

@@ -31,6 +31,7 @@ final class Pace {
     private static final long SHORTEST_PROBE_NANOS = MILLISECONDS.toNanos(130);
     /** How fast the window opens once the key need not give way. A short lull in the others' writes then lets no flood in. */
     private static final long DOUBLING_NANOS = MILLISECONDS.toNanos(100);
+    private static final long UNTIMED = Long.MIN_VALUE;
     private static final long UNKNOWN = Long.MAX_VALUE / PROBE_BASES;
 
     private boolean givesWay;
@@ -43,7 +44,7 @@ final class Pace {
     /** How many items must finish to end the round, and how many have. */
     private int due;
     private int finished;
-    /** The items' time under way in this round. Divided by those that finished, it is their mean latency. */
+    /** How long those took, added up. */
     private long itemNanos;
     private boolean filled;
 
@@ -70,7 +71,6 @@ final class Pace {
             beginRound();
         }
         givesWay = mustGiveWay;
-        itemNanos += underWay * (nanos - nowNanos);
         nowNanos = nanos;
         long present = Math.floorDiv(sharedNanos, PERIOD_NANOS);
         if (present != period && baseNanos != UNKNOWN) {
@@ -87,13 +87,17 @@ final class Pace {
         return underWay < (probes ? LEAST : window);
     }
 
-    void started() {
+    /** Returns what to pass to {@link #finished}. */
+    long started() {
         filled |= ++underWay >= window;
+        return givesWay ? nowNanos : UNTIMED;
     }
 
-    void finished() {
+    void finished(long startedNanos) {
         underWay--;
-        if (!givesWay || ++finished < due || nowNanos - roundNanos < SHORTEST_ROUND_NANOS) return;
+        if (!givesWay || startedNanos == UNTIMED) return;
+        itemNanos += nowNanos - startedNanos;
+        if (++finished < due || nowNanos - roundNanos < SHORTEST_ROUND_NANOS) return;
         long latencyNanos = Math.max(1, itemNanos / finished);
         baseNanos = Math.min(baseNanos, latencyNanos);
         double change = Math.clamp(BASES * base() / latencyNanos, LEAST_KEPT, MOST_GROWTH);
@@ -115,7 +119,7 @@ final class Pace {
 
     private void beginRound() {
         roundNanos = nowNanos;
-        due = underWay + 1;
+        due = Math.min(underWay, window);
         finished = 0;
         itemNanos = 0;
         filled = false;

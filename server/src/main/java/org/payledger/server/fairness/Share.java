@@ -48,10 +48,13 @@ public final class Share {
         return cost;
     }
 
-    public void requestStarted(boolean isBatch, int requestCost) {
+    public void charge(int more) {
+        cost += more;
+    }
+
+    public void requestStarted(boolean isBatch) {
         used = true;
         requests++;
-        cost += requestCost;
         if (isBatch) return;
         places++;
         usage.singles.increment();
@@ -74,15 +77,16 @@ public final class Share {
         return (resuming || waiting.isEmpty()) && places < limit && pace.hasRoom();
     }
 
-    public void itemStarted() {
+    /** Returns what to pass to {@link #itemFinished}. */
+    public long itemStarted() {
         places++;
-        pace.started();
         usage.items.increment();
+        return pace.started();
     }
 
-    public void itemFinished() {
+    public void itemFinished(long startedNanos) {
         keepTime();
-        pace.finished();
+        pace.finished(startedNanos);
         leave();
     }
 

@@ -39,7 +39,7 @@ final class Admission {
             return false;
         }
 
-        /** Whether it is so small, and its caller has so little under way, that it need not wait for others to leave room. */
+        /** Whether it is so small, and its caller has so little of what is under way, that it need not wait for room. */
         default boolean isSlight() {
             return false;
         }

@@ -64,9 +64,8 @@ final class Exchange implements Request, Admission.Waiter, BiConsumer<Response, 
     Exchange later;
 
     private final long startNanos;
-    /** Its key's share, once it has started, and what that was charged. */
+    /** Its key's share, once it has started. */
     private @Nullable Share share;
-    private int sharedCost;
     private @Nullable Head head;
     private @Nullable Fields parsedBody;
     private byte[] body = EMPTY;
@@ -142,6 +141,7 @@ final class Exchange implements Request, Admission.Waiter, BiConsumer<Response, 
     @Override
     public void expectRecords(int count) {
         cost += count * RECORD_BYTES;
+        if (share != null) share.charge(count * RECORD_BYTES);
         connection.charge(this, count * RECORD_BYTES);
     }
 
@@ -201,7 +201,8 @@ final class Exchange implements Request, Admission.Waiter, BiConsumer<Response, 
     @Override
     public boolean isSlight() {
         Share own = isWaiting() ? findShare() : null;
-        return own != null && own.cost() + (long) BODY_WEIGHT * bodyLength < Admission.TURN_BYTES;
+        return own != null && own.cost() + (long) BODY_WEIGHT * bodyLength < Admission.TURN_BYTES
+                && 2 * own.cost() < connection.loop.admission(lane).underWay();
     }
 
     @Override
@@ -216,12 +217,13 @@ final class Exchange implements Request, Admission.Waiter, BiConsumer<Response, 
 
     void takeShare() {
         share = findShare();
-        sharedCost = cost;
-        if (share != null) share.requestStarted(isBatch(), sharedCost);
+        if (share == null) return;
+        share.requestStarted(isBatch());
+        share.charge(cost);
     }
 
     void leaveShare() {
-        if (share != null) share.requestFinished(isBatch(), sharedCost);
+        if (share != null) share.requestFinished(isBatch(), cost);
     }
 
     void countRefusal() {

@@ -22,7 +22,7 @@ class PaceTest {
         long finished;
     }
 
-    private record Item(Loop loop, long startedMillis, long dueMillis) {}
+    private record Item(Loop loop, long startedNanos, long dueMillis) {}
 
     private final List<Loop> loops = new ArrayList<>(Stream.generate(Loop::new).limit(3).toList());
     private final ArrayDeque<Item> underWay = new ArrayDeque<>();
@@ -40,16 +40,16 @@ class PaceTest {
                 if (givesWay || loop.pace.isLimited()) loop.pace.advance(millis * MILLI, millis * MILLI, givesWay);
             }
             for (; !underWay.isEmpty() && underWay.element().dueMillis <= millis; finished++) {
-                Loop loop = underWay.remove().loop;
-                loop.pace.finished();
+                Item item = underWay.remove();
+                Loop loop = item.loop;
+                loop.pace.finished(item.startedNanos);
                 loop.underWay--;
                 loop.finished++;
             }
             served = Math.max(served, millis * CAPACITY);
             for (Loop loop : loops) {
                 for (; loop.underWay < ROOM && loop.pace.hasRoom(); loop.underWay++) {
-                    loop.pace.started();
-                    underWay.add(new Item(loop, millis, served++ / CAPACITY + delayMillis));
+                    underWay.add(new Item(loop, loop.pace.started(), served++ / CAPACITY + delayMillis));
                 }
             }
             latencies.add(served / CAPACITY + delayMillis - millis);
