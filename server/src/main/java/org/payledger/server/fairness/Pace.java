@@ -17,13 +17,16 @@ final class Pace {
     static final long PERIOD_NANOS = SECONDS.toNanos(4);
 
     /** More would give the batches more of the cluster, and everyone else a longer wait. See {@code journal/fair-keys.md}. */
-    private static final double BASES = Double.parseDouble(System.getProperty("bases", "3"));
+    private static final double BASES = Double.parseDouble(System.getProperty("bases", "2.5"));
     /** No lane has room for more. */
     private static final int MOST = 1 << 16;
-    private static final double MOST_GROWTH = 1.4;
-    private static final double LEAST_KEPT = 0.75;
-    /** Every loop gains this much in a round, so one whose base seems a little lower than the others' is not starved. */
-    private static final int STEP = 4;
+    private static final double MOST_GROWTH = 1.25;
+    private static final double LEAST_KEPT = 0.5;
+    /**
+     * A window also gains this many times its square root in a round. That favours small ones, so a loop whose base is a little
+     * lower than the others' is not starved.
+     */
+    private static final double STEP = 2.5;
     /** The base is the least of many rounds, so shorter ones would put it far below the usual time. */
     private static final long SHORTEST_ROUND_NANOS = MILLISECONDS.toNanos(40);
     /** A probe must outlast the queues, and then a whole round. */
@@ -101,7 +104,8 @@ final class Pace {
         long latencyNanos = Math.max(1, itemNanos / finished);
         baseNanos = Math.min(baseNanos, latencyNanos);
         double change = Math.clamp(BASES * base() / latencyNanos, LEAST_KEPT, MOST_GROWTH);
-        if (!probes && (filled || change < 1)) window = Math.clamp((long) (window * change) + STEP, LEAST, MOST);
+        int next = Math.clamp((long) (window * change + STEP * Math.sqrt(window)), LEAST, MOST);
+        if (!probes && (filled || next < window)) window = next;
         beginRound();
     }
 
