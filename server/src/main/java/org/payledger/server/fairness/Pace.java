@@ -17,7 +17,7 @@ final class Pace {
     static final long PERIOD_NANOS = SECONDS.toNanos(4);
 
     /** More would give the batches more of the cluster, and everyone else a longer wait. See {@code journal/fair-keys.md}. */
-    private static final double BASES = Double.parseDouble(System.getProperty("bases", "2.5"));
+    private static final double BASES = 2.5;
     /** No lane has room for more. */
     private static final int MOST = 1 << 16;
     private static final double MOST_GROWTH = 1.25;
