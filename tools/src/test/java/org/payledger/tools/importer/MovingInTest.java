@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.Socket;
@@ -166,6 +167,42 @@ class MovingInTest {
         }
         // Its loans are gone again, or the balances would not be the old ones.
         move.write(2, books.export(100, Instant.now())).finishWell(2);
+    }
+
+    @Test
+    void settlingUsesACreditLimitFirstAndNoPendingMoney() throws Exception {
+        String records = """
+                'account':{'id':'a','kind':'merchant','currency':'EUR'}
+                'account':{'id':'b','kind':'merchant','currency':'EUR'}
+                'account':{'id':'ann','kind':'customer','currency':'EUR','credit_limit':50}
+                'account':{'id':'bank','kind':'internal','currency':'EUR','allow_negative':true}
+                'transfer':{'from':'ann','to':'bank','amount':80,'currency':'EUR'}
+                'transfer':{'from':'bank','to':'fees:EUR','amount':200,'currency':'EUR'}
+                'payment':{'processor':'adyen','customer':'ann','amount':300,'currency':'EUR','splits':[{'merchant':'a','amount':100,'fee':0},{'merchant':'b','amount':200,'fee':0}]}
+                'notification':{'payment':'r6','type':'payment.succeeded'}
+                'refund':{'payment':'r6','refund':'re','merchant':'b','amount':20}
+                'payment':{'processor':'adyen','merchant':'b','amount':500,'fee':0,'currency':'EUR'}
+                'notification':{'payment':'r9','type':'dispute.opened','dispute':'dp','amount':500}
+                'notification':{'payment':'r9','type':'dispute.lost','dispute':'dp','amount':500}
+                'payment':{'processor':'adyen','merchant':'b','amount':9,'fee':0,'currency':'EUR'}
+                'notification':{'payment':'r12','type':'payment.failed'}
+                'payment':{'processor':'adyen','merchant':'a','amount':70,'fee':0,'currency':'EUR'}
+                'transfer':{'from':'a','to':'funding:EUR','amount':130,'currency':'EUR'}
+                """;
+        var file = new StringBuilder();
+        List<String> lines = records.lines().toList();
+        for (int i = 0; i < lines.size(); i++) file.append("{'id':'r%d','time':'%s',%s}\n".formatted(i, Instant.now(), lines.get(i)));
+        Map.of("a", 40, "b", 180, "ann", -80, "bank", -120, "fees:EUR", 200, "disputes:EUR", 0)
+                .forEach((id, amount) -> file.append("{'balance':{'account':'%s','amount':%d}}\n".formatted(id, amount)));
+        Move move = Move.begin(root, 1, 4);
+        move.write(1, file + "{'end':{'records':16}}").finishWell(1);
+        try (TestCluster cluster = TestCluster.start(move.dir())) {
+            LedgerClient ledger = cluster.client().build();
+            assertThat(Stream.of("a", "b", "ann", "bank").map(id -> ledger.account(id).orElseThrow())
+                    .map(account -> account.balance() + " owing " + account.owed()))
+                    .containsExactly("70 owing 30", "180 owing 0", "-50 owing 30", "-120 owing 0");
+            cluster.run("verify");
+        }
     }
 
     private TestCluster restore(String... options) throws IOException, InterruptedException {
