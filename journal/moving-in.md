@@ -46,3 +46,16 @@ its indexes in memory, built 48,000 records a second on two cores. It could not 
 - **Equal times do not keep their order across shards.** The plan had said that they do. A statement merges shards by time, so the
   guide says so. The model has no time, and needed no change.
 - **The builder's clock may be behind the exporter's.** A tail's latest record would be "in the future", so 5 s are allowed.
+
+## Figures
+
+These are single runs on four cores of a shared machine, which the three nodes used too. The history is `OldLedger.java`'s, over two
+years, on four shards. A record here is an account or a transaction, and the time includes a check of every balance.
+
+| Accounts | Transactions | Heap | Records a second | Peak memory | From the old system's stop to the first transfer |
+|---|---|---|---|---|---|
+| 1.5 million | 2.5 million | 256 MB | The heap ran out | | |
+| 1.5 million | 2.5 million | 512 MB | 124,000 | 1.2 GB | Not run |
+| 3 million | 5 million | 1 GB | 147,000 | 2.1 GB | 9.3 s |
+
+In a profile, the shards' threads took 68% of the samples, parsing 22%, and flushes and merges 6%.

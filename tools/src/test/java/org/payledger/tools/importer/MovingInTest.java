@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.Socket;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -191,9 +191,11 @@ class MovingInTest {
                 """;
         var file = new StringBuilder();
         List<String> lines = records.lines().toList();
-        for (int i = 0; i < lines.size(); i++) file.append("{'id':'r%d','time':'%s',%s}\n".formatted(i, Instant.now(), lines.get(i)));
+        for (int i = 0; i < lines.size(); i++)
+            file.append("{'id':'r%d','time':'%s',%s}\n".formatted(i, Instant.now(), lines.get(i)));
         Map.of("a", 40, "b", 180, "ann", -80, "bank", -120, "fees:EUR", 200, "disputes:EUR", 0)
-                .forEach((id, amount) -> file.append("{'balance':{'account':'%s','amount':%d}}\n".formatted(id, amount)));
+                .forEach((id, amount) -> file
+                        .append("{'balance':{'account':'%s','amount':%d}}\n".formatted(id, amount)));
         Move move = Move.begin(root, 1, 4);
         move.write(1, file + "{'end':{'records':16}}").finishWell(1);
         try (TestCluster cluster = TestCluster.start(move.dir())) {
