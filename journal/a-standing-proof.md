@@ -51,11 +51,25 @@ The walk over the accounts decoded 500 to a page. It now passes over up to 50,00
 
 ## Results
 
-RESULTS
+`CUSTOMERS=7500000 tools/drills/sole-source.sh` ran one shard on three nodes, each with one core and a heap of 1 GB. These are single runs on a shared machine, mostly with tests on the same cores.
+
+| Seconds without a payment | 0.7.0, 2 million payments | 0.7.0, 20 million | Now, 2 million | Now, 20 million |
+|---|---|---|---|---|
+| A second death beside a new copy | 29 | 110 | 1.1 | 4.5 |
+| A forced quorum, from the start of the command | 46 | 124 | 15 | 23 |
+
+The 4.5 s came before the check of memory fetched its index ahead, after which that check took 2.5 s on the same data. The forced quorum then took 57 s, with the proof but the old mending. The 23 s are of
+another replica of that cluster, forced by the same steps outside the drill: 9 s until the order was obeyed, 6 s to open the store again and replay its log, 2.5 s for the memory, and 5 s of mending. So **a forced quorum misses its goal of 10 s.**
+We did not run 200 million payments.
+
+For the cost, three one-core nodes with three shards took batches of payments flat out for 30 s, on an idle machine, alternating three times. They made 62,800-69,600 a second before (median 65,800), and 62,800-65,600
+after (median 64,000). The ranges overlap, so a cost of about 3% is neither shown nor ruled out. The p99 was 828-979 ms before and 954-1,155 ms after.
+
+A rolling upgrade from 0.7.0 with 150,000 payments left all three replicas without a proof. They had one 20 s later, and a replica that was then killed still had it.
 
 ## What is left
 
-- A replica from 0.7.0, or from a backup, has no proof until one full check has ended in the background, and a restart begins that again. At 8 billion payments that takes days.
+- A replica from 0.7.0, or one that was rebuilt from a backup or the archive, has no proof until one full check has ended in the background, and a restart begins that again. At 8 billion payments that takes days.
 - Three faults that the full check found before the first answer are now found behind it: a row that every replica wrote wrongly, a file that was rewritten in place with valid checksums, and a run that the store dropped from its list too soon.
 - The check of memory and the walk over the accounts grow with the accounts. So does the reopening of the store when an order is obeyed.
 - With several shards, the mending also reads the others' results since the loss, which grows with the outage, and mends each sub-account. Neither was timed.
