@@ -183,7 +183,8 @@ class PlannerTest {
     void movesFromSeveralShardsAtOnceEndAsThoseInTurnDo(int from, int to, int limit) {
         SlotMap slots = SlotMap.even(from);
         assertThat(SlotMove.fromEachSource(slots, to, 8)).hasSize(Math.min(from, 8));
-        for (List<SlotMove> round; !(round = SlotMove.fromEachSource(slots, to, 8)).isEmpty();) {
+        while (!SlotMove.fromEachSource(slots, to, 8).isEmpty()) {
+            List<SlotMove> round = SlotMove.fromEachSource(slots, to, 8);
             SlotMap before = slots;
             assertThat(round).map(move -> before.shardOf(move.from())).doesNotHaveDuplicates()
                     .allMatch(source -> source < from);
