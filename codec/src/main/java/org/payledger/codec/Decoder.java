@@ -160,7 +160,7 @@ public final class Decoder {
         int from = skip(Additions.FIXED_HEAD_BYTES);
         long value = readFixed();
         long head = (long) Encoder.LONGS.get(bytes, from)
-                & -1L << Byte.SIZE * (Long.BYTES - Additions.FIXED_HEAD_BYTES);
+                & (-1L << (Byte.SIZE * (Long.BYTES - Additions.FIXED_HEAD_BYTES)));
         if (head != Additions.fixedHead(level) || value == 0) throw new MalformedException("an unknown addition");
         need(since);
         return value;
