@@ -56,7 +56,11 @@ final class Callers implements Caller {
         Attempt(Call call, int node) {
             this.call = call;
             this.node = node;
-            long patienceMillis = random.nextInt(8) == 0 ? random.nextLong(20) : 200L << Math.min(call.attempts, 5);
+            // A single attempt gets no longer by being repeated, so it must have time to cross the regions.
+            long firstMillis = call.single && ledger.isStretched() ? 1_600 : 200;
+            long patienceMillis = random.nextInt(8) == 0
+                    ? random.nextLong(20)
+                    : firstMillis << Math.min(call.attempts, 5);
             deadline = scheduler.after(Duration.ofMillis(patienceMillis), () -> end(TIMED_OUT));
             call.attempts++;
         }
