@@ -42,10 +42,11 @@ So each shard keeps one replica in each of three regions, and the first that is 
 - **Old history gets a third copy in a spare location,** and its two copies in the archive stay. Moving the existing spares there
   would have changed every reader of the archive. A volume's name fixes its contents, so no catalogue or log entry had to change.
 
-Three parts of the simulation assumed short distances, and are changed only in seeds with regions. A list that is read a row at a time took
+Four parts of the simulation assumed short distances, and are changed only in seeds with regions. A list that is read a row at a time took
 over two minutes, so the limit of two minutes now holds for each of its requests. The simulated shop's client could draw a timeout
 of 100 ms, which is less than one payment takes, so its timeouts are four times as long. That was first taken for the whole cause, but each of its
-requests also had only 200 ms on the way, and now has 1.6 s.
+requests also had only 200 ms on the way, and now has 1.6 s. The simulated comparison of a new copy named a time 50 ms ahead, which had passed
+when the answer had crossed the regions. The real one doubles that lead until it is enough, and the simulated one now adds two round trips.
 
 ## Measurements
 

@@ -1,6 +1,7 @@
 package org.payledger.server.audit;
 
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -28,11 +29,18 @@ public final class SimulatedComparison {
     private final Runnable whenAlike;
     private final Origins origins = new Origins();
     private final List<List<String>> hashes = new ArrayList<>();
+    private long leadMicros = LEAD_MICROS;
     private boolean isOfAll;
 
     public SimulatedComparison(int shard, Runnable whenAlike) {
         this.shard = shard;
         this.whenAlike = whenAlike;
+    }
+
+    /** Names a time that has not passed by when the shard's answer has crossed a long way. */
+    public SimulatedComparison across(Duration roundTrip) {
+        leadMicros += 2 * roundTrip.toNanos() / 1000;
+        return this;
     }
 
     /** One that meets a fault comes to nothing. */
@@ -44,7 +52,7 @@ public final class SimulatedComparison {
         inReach.stream().filter(each -> each.node == copy.node || each.node == stranger.orElse(each.node))
                 .forEach(holders::add);
         copy.site.ask(gateway -> gateway.status(shard)).thenAccept(status -> holders.forEach(
-                holder -> holder.worker.execute(() -> holder.site.viewAt(shard, status.clock() + LEAD_MICROS,
+                holder -> holder.worker.execute(() -> holder.site.viewAt(shard, status.clock() + leadMicros,
                         view -> holder.worker.execute(() -> take(holder, view))))));
     }
 

@@ -66,9 +66,10 @@ final class Audits {
         List<Integer> ids = copy.map().holdersOf(shard);
         if (ids.size() < 2 || !ids.contains(copy.id)) return;
         List<Integer> unheard = copy.node().cluster().gossip().unheardAmong(ids);
-        new SimulatedComparison(shard, () -> cluster.diary.reached.add(Rare.COPY_COMPARED)).begin(holder(copy),
-                cluster.running().stream().filter(node -> ids.contains(node.id) && !unheard.contains(node.id))
-                        .map(this::holder).toList());
+        new SimulatedComparison(shard, () -> cluster.diary.reached.add(Rare.COPY_COMPARED))
+                .across(Duration.ofMillis(cluster.plan.stretched() ? 70 : 0)).begin(holder(copy),
+                        cluster.running().stream().filter(node -> ids.contains(node.id) && !unheard.contains(node.id))
+                                .map(this::holder).toList());
     }
 
     private SimulatedComparison.Holder holder(NodeProcess node) {
