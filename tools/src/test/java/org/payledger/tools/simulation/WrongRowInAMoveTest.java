@@ -26,7 +26,8 @@ final class WrongRowInAMoveTest extends DivergenceScript {
         new Audits(cluster, Duration.ofSeconds(1));
         for (int place = 0; place < places; place++)
             replace((leader + firstPlace + place) % 3, 3 + place);
-        cluster.demand("a copy that votes", () -> host(leader).replica().status().members().size() == 4);
+        cluster.demand("a copy that votes",
+                () -> host(leader).replica().status().members().stream().anyMatch(id -> id >= 3));
         int copy = host(leader).replica().status().members().stream().filter(id -> id >= 3).findAny().orElseThrow();
         assertThat(host(copy).replica().origin().node()).isEqualTo(leader);
 
