@@ -37,6 +37,8 @@ public final class HindranceMeter {
     private static final long HARMFUL_NANOS = MILLISECONDS.toNanos(120);
     /** A node that has handed over has less to do, and may look well for a while. */
     private static final long REMEMBERED_NANOS = SECONDS.toNanos(10);
+    /** Stalls that are over prolong the harm while they fade, which takes over 2 s, and each node counts its own seconds. */
+    private static final int OUTLASTING_SECONDS = 5;
     private static final double FADING_NANOS = (double) SECONDS.toNanos(1);
 
     /** The share of the wanted time that was withheld, in samples that fade. */
@@ -64,7 +66,7 @@ public final class HindranceMeter {
 
         int with(int next, long nowNanos) {
             bySecond.merge(NANOSECONDS.toSeconds(nowNanos), next, Math::max);
-            bySecond.headMap(NANOSECONDS.toSeconds(nowNanos - REMEMBERED_NANOS) - 2).clear();
+            bySecond.headMap(NANOSECONDS.toSeconds(nowNanos - REMEMBERED_NANOS) - OUTLASTING_SECONDS).clear();
             return Collections.max(bySecond.values());
         }
     }
