@@ -2,7 +2,6 @@ package org.payledger.consensus.replica;
 
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.consensus.core.Leader;
@@ -12,18 +11,14 @@ import org.payledger.consensus.core.Trust;
 
 /** Works out what a running replica says of itself. */
 final class RunStatus {
-    /** A follower is caught up while it has applied what was committed this long ago. */
-    private static final long LAG_NANOS = TimeUnit.SECONDS.toNanos(2);
-
     private final int self;
     private final Raft raft;
     private final SoleVoter soleVoter;
     private final Lookout lookout;
     private final Abstention abstention;
     private final int forcedQuorums;
+    private final Backlog backlog = new Backlog();
     private @Nullable ReplicaStatus last;
-    private long targetIndex = -1;
-    private long caughtUpAt = -LAG_NANOS;
 
     RunStatus(int self, Raft raft, SoleVoter soleVoter, Lookout lookout, Abstention abstention, int forcedQuorums) {
         this.abstention = abstention;
@@ -35,13 +30,7 @@ final class RunStatus {
     }
 
     ReplicaStatus at(long applied, boolean stalled, long now) {
-        // Until a leader has said what is committed now, an older target says nothing.
-        if (raft.leader() == Raft.NOBODY || raft.leaderCommit() < 0) targetIndex = -1;
-        else if (targetIndex < 0) targetIndex = raft.leaderCommit();
-        if (targetIndex >= 0 && applied >= targetIndex) {
-            caughtUpAt = now;
-            targetIndex = Math.max(applied, raft.leaderCommit());
-        }
+        backlog.note(applied, raft.leader() == Raft.NOBODY ? -1 : raft.leaderCommit(), now);
         Membership members = raft.log().membersAt(applied);
         Membership latest = raft.log().members();
         Leader leader = raft.leadership();
@@ -53,7 +42,7 @@ final class RunStatus {
                 || !latest.voters().contains(self)) {
             phase = ReplicaStatus.Phase.REJOINING;
         } else if (stalled || raft.leader() == Raft.NOBODY || !members.isActive(self) || !latest.isActive(self)
-                || now - caughtUpAt >= LAG_NANOS) {
+                || !backlog.isCaughtUp()) {
             phase = ReplicaStatus.Phase.CATCHING_UP;
         } else {
             phase = ReplicaStatus.Phase.FOLLOWING;
