@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.payledger.server.fairness.Share;
 
 /**
  * One client's connection. Its {@link Intake} parses one request ahead, and it puts that in line. Requests that have started run side by
