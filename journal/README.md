@@ -166,3 +166,11 @@ its test. Those that are still open say so.
 | [Serving only versions 7 and 8](serving-versions-7-and-8.md) | Older versions are replayed but not served, so such a cluster stops once |
 | [One fence](one-fence.md) | The same code claims the archive for a forced quorum and for a takeover |
 | [The fault test on the way to 0.8.0](fault-runs-of-0.8.0.md) | Every run, and what failed |
+| [Disputing a claim](disputing-a-claim.md) | How a claimant learns of nodes that served without uploading |
+| [Moving a Stripe charge](moving-a-charge.md) | The old key's shard decides, and stale notices are refused by their generation |
+| [Early Stripe events](early-stripe-events.md) | The notification that names a charge picks up its refunds and disputes |
+| [A standing proof](a-standing-proof.md) | Sums of rows through each flush and merge spare a sole source the wait for its history |
+| [Catching up](catching-up.md) | Old log on disk, and copies that resume |
+| [Regions](regions.md) | One replica in each of three, led from the first that is up |
+| [Who may do what, and who did](access.md) | Scopes, actors, a log of administration, and chain heads |
+| [Moving in](moving-in.md) | The ledger is built offline, and the nodes start at the cut-over |

@@ -8,9 +8,11 @@ Both windows followed a backlog from earlier faults, and the longest wait was 25
 
 ## Seeds
 
-At 4d0b018b, 420 seeds of losses ran from 93000000000, and 150 that end in a restore from 93001000000. Two of the first kind failed, and neither has been traced.
+| Commit | Seeds | Result |
+|---|---|---|
+| 4d0b018b | 420 of losses from 93000000000, and 150 that end in a restore from 93001000000 | Two failed, and [the judges were wrong](bugs/two-misjudged-seeds.md) in both |
+| 3b23958e | 6,000 of losses and 3,000 that end in a restore, from the same numbers | Three failed: 93000003440, 93001000634 and 93001001166 |
 
-| Seed | What the judge found |
-|---|---|
-| 93000000046 | An acknowledged transfer that should have survived the loss did not |
-| 93000000308 | An order asked the operator for a preference, though the archive could be compared with the copy |
+Those three lost nothing that had to survive, but their forced quorums never ended. Each loses most nodes during a move of slots, has one shard obey an order that counted on
+the others' copies, and then loses a second node. A remaining copy later takes a move from the archive that the forced shard lacks, so every order is declined and only a restore
+is left. That is the wait which `WaitingOrderTest` pins, reached by a second loss. The judge excuses only the listed way to it, and was left as it is.
