@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.store.Keys;
 import org.payledger.ledger.store.RowHash;
+import org.payledger.ledger.store.Slice;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
@@ -76,7 +77,7 @@ public final class Model {
     public static void write(Store store, Table table, byte[] key, byte @Nullable [] value) {
         byte[] bytes = value == null ? key : value;
         int length = value == null ? RowHash.DELETED : value.length;
-        store.write(table, key, key.length, bytes, 0, length, RowHash.of(key, 0, key.length, bytes, 0, length));
+        store.write(table, key, key.length, bytes, 0, length, RowHash.of(key, 0, key.length, bytes, 0, length), Slice.NOWHERE);
     }
 
     /** Compares every row and every journal record. */

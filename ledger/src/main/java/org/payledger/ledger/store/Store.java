@@ -11,13 +11,21 @@ public interface Store extends StoreReader {
         put(table, Arrays.copyOf(key, keyLength), Arrays.copyOfRange(value, offset, offset + length));
     }
 
+    /** The same for a row that was found at a {@linkplain Slice#place place}. If it still lies there, it is not looked for again. */
+    default void replace(Table table, byte[] key, int keyLength, byte[] value, int length, long place) {
+        put(table, key, keyLength, value, 0, length);
+    }
+
     void delete(Table table, byte[] key);
 
     /**
      * Puts a copy of a row, or deletes it if the length is {@link RowHash#DELETED}. A store can prove that it still holds what it
      * was given only if every write came this way, with its {@link RowHash}.
+     *
+     * @param place see {@link #replace}
      */
-    default void write(Table table, byte[] key, int keyLength, byte[] value, int offset, int length, long hash) {
+    default void write(Table table, byte[] key, int keyLength, byte[] value, int offset, int length, long hash,
+            long place) {
         if (length == RowHash.DELETED) delete(table, Arrays.copyOf(key, keyLength));
         else
             put(table, key, keyLength, value, offset, length);

@@ -15,6 +15,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.store.Integrity;
+import org.payledger.ledger.store.Slice;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
 import org.payledger.storage.DamagedStore;
@@ -160,7 +161,8 @@ final class Forest {
     }
 
     /** @param term the row's {@linkplain Row#term term} as its writer made it */
-    void put(int tree, byte[] key, int keyLength, byte[] value, int valueOffset, int valueLength, long term) {
+    void put(int tree, byte[] key, int keyLength, byte[] value, int valueOffset, int valueLength, long term,
+            long place) {
         reader.requireOpen();
         untendedBytes += keyLength + valueLength;
         StagedWrites waiting = staged[tree];
@@ -168,7 +170,7 @@ final class Forest {
         memtable.expect(term);
         if (waiting == null || !waiting.offer(key, keyLength, value, valueOffset, valueLength)) {
             drain(tree);
-            memtable.put(written[tree].set(key, 0, keyLength), value, valueOffset, valueLength);
+            memtable.put(written[tree].point(key, 0, keyLength), place, value, valueOffset, valueLength);
         }
         // A memtable is weighed only once for each few kilobytes that it grows by.
         if (memtable.resident || (weighedBytes[tree] ^ memtable.entries.bytes()) >>> 12 == 0) return;
@@ -217,7 +219,7 @@ final class Forest {
         tail.add(record, offset, length);
         if (tail.isFull()) {
             page = Bytes.atLeast(page, tail.maxPageBytes());
-            put(Shape.JOURNAL, JournalPage.key(position), Long.BYTES, page, 0, tail.drainTo(page), 0);
+            put(Shape.JOURNAL, JournalPage.key(position), Long.BYTES, page, 0, tail.drainTo(page), 0, Slice.NOWHERE);
             page = Bytes.unlessLarge(page);
             if (Segment.endsWith(position) && active[Shape.JOURNAL].keys() > 0) freeze(Shape.JOURNAL);
         }

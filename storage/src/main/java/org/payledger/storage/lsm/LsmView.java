@@ -47,9 +47,11 @@ final class LsmView implements StoreReader {
     @Override
     public boolean find(Table table, byte[] key, int keyLength, Slice value) {
         requireOpen();
-        Row row = trees[table.ordinal()].find(key, keyLength);
+        TreeReader tree = trees[table.ordinal()];
+        Row row = tree.find(key, keyLength);
         if (row == null || row.deleted()) return false;
         value.set(row.value, row.valueOffset, row.valueLength);
+        value.place = tree.place();
         return true;
     }
 

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.payledger.ledger.store.Integrity.Handover;
 import org.payledger.ledger.store.RowHash;
+import org.payledger.ledger.store.Slice;
 import org.payledger.ledger.store.Table;
 import org.payledger.storage.DamagedStore;
 import org.payledger.storage.Model;
@@ -82,7 +83,7 @@ final class IntegrityTest {
     @Test
     void twoRowsCannotSwapTheirValues() {
         for (int row = 0; row < 2; row++)
-            store.write(Table.STATES, key(row), 4, key(1 - row), 0, 4, RowHash.of(key(row), 0, 4, key(row), 0, 4));
+            store.write(Table.STATES, key(row), 4, key(1 - row), 0, 4, RowHash.of(key(row), 0, 4, key(row), 0, 4), Slice.NOWHERE);
         assertThat(isProvedAfterCheck()).isFalse();
     }
 

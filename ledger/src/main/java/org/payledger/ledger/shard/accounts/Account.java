@@ -16,6 +16,7 @@ import org.payledger.ledger.protocol.Home;
 import org.payledger.ledger.protocol.Sums;
 import org.payledger.ledger.shard.state.CurrencyTotals;
 import org.payledger.ledger.shard.state.RowKeys;
+import org.payledger.ledger.store.Slice;
 
 /**
  * This shard's part of an account, while one log entry or read works on it. It holds an {@link AccountRow} as plain
@@ -58,6 +59,8 @@ public final class Account {
     byte[] bytes = new byte[96];
     int keyLength;
     int storedLength;
+    /** See {@link Slice#place}. */
+    long place;
 
     private final Exacts sums = new Exacts(SCRATCH + 1);
     private int era;
@@ -78,6 +81,7 @@ public final class Account {
         if (bytes.length < keyLength) bytes = new byte[2 * keyLength];
         RowKeys.account(bytes, slot, id, from, length);
         storedLength = 0;
+        place = Slice.NOWHERE;
     }
 
     boolean isNamed(byte[] id, int from, int length) {

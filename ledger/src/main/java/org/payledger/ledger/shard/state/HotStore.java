@@ -88,10 +88,11 @@ public final class HotStore extends HotReader implements Store {
     }
 
     @Override
-    public void write(Table table, byte[] key, int keyLength, byte[] value, int offset, int length, long hash) {
-        if (isFrozen(table, key, 0)) Store.super.write(table, key, keyLength, value, offset, length, hash);
+    public void write(Table table, byte[] key, int keyLength, byte[] value, int offset, int length, long hash,
+            long place) {
+        if (isFrozen(table, key, 0)) Store.super.write(table, key, keyLength, value, offset, length, hash, place);
         else
-            store.write(table, key, keyLength, value, offset, length, hash);
+            store.write(table, key, keyLength, value, offset, length, hash, place);
     }
 
     @Override

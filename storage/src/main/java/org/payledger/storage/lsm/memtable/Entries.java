@@ -187,8 +187,16 @@ public final class Entries {
     }
 
     boolean hasKey(int address, Probe key) {
+        return keyLength(address) == key.length && startsWith(address, key);
+    }
+
+    /** Whether an entry has a key, and has not moved. */
+    boolean isHomeOf(int address, Probe key) {
+        return (Memory.getLong(place(address)) & (MOVED | Row.MAX_KEY_BYTES)) == key.length && startsWith(address, key);
+    }
+
+    private boolean startsWith(int address, Probe key) {
         int length = key.length;
-        if (keyLength(address) != length) return false;
         long from = place(address, KEY, Math.max(length, Long.BYTES));
         if (length <= Long.BYTES) return length == 0 || prefixAt(from, length) == (key.prefix ^ Long.MIN_VALUE);
         int lastWord = length - Long.BYTES;

@@ -17,6 +17,9 @@ public final class ExpectedKeys {
     private static final int WORDS = 3;
 
     private long[] words = {};
+    /** For each key of the window that was loaded last, the entry that its tag led to. */
+    private final int[] guesses = new int[Prefetch.ROWS];
+    private int windowStart;
     private int end;
     private int next;
     private int loaded;
@@ -68,12 +71,20 @@ public final class ExpectedKeys {
         return (words[next + 2] & 1) != 0 && words[next + 1] == key.prefix;
     }
 
+    /** The entry that the key which was reached last probably has in the active memtable. */
+    int guess() {
+        return guesses[(next - windowStart) / WORDS];
+    }
+
     /** A key that is absent is about to be written to the active memtable, so its slot there is needed all the same. */
     private void load(Memtable active, Prefetch window) {
         int count = Math.min(Prefetch.ROWS, (end - next) / WORDS);
         for (int i = 0; i < count; i++)
             window.tags[i] = (int) (words[next + WORDS * i + 2] >> 1);
         loaded = next + WORDS * count;
-        active.sift(window, Prefetch.firstBits(count));
+        windowStart = next;
+        long missing = active.sift(window, Prefetch.firstBits(count));
+        for (int i = 0, found = 0; i < count; i++)
+            guesses[i] = (missing >>> i & 1) == 0 ? window.addresses[found++] : Entries.NONE;
     }
 }

@@ -18,6 +18,7 @@ public final class ExpectedReads {
     private @Nullable ExpectedKeys current;
     private int entry;
     private int searchesLeft;
+    private int guess;
 
     /**
      * Returns an empty list, for the next reads.
@@ -35,6 +36,7 @@ public final class ExpectedReads {
     /** Notes a read, and returns whether its key is known to be absent. */
     public boolean reach(Probe key, Memtable active, Prefetch window) {
         ExpectedKeys list = current;
+        guess = Entries.NONE;
         if (list == null) return false;
         if (entry != window.entries) {
             entry = window.entries;
@@ -42,7 +44,15 @@ public final class ExpectedReads {
         }
         if (searchesLeft > 0) list = search(key, list);
         int distance = list.distanceTo(key);
-        return distance < ExpectedKeys.MAX_SKIPPED && list.reach(key, distance, active, window);
+        if (distance == ExpectedKeys.MAX_SKIPPED) return false;
+        boolean absent = list.reach(key, distance, active, window);
+        guess = list.guess();
+        return absent;
+    }
+
+    /** The entry that the latest read's key probably has in the active memtable, or {@link Entries#NONE}. */
+    public int guess() {
+        return guess;
     }
 
     /** The time may also move in the middle of an entry, whose reads then go on in the present list. */

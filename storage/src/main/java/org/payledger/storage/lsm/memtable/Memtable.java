@@ -2,6 +2,7 @@ package org.payledger.storage.lsm.memtable;
 
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.store.RowHash;
@@ -23,11 +24,15 @@ public final class Memtable extends Counted {
     private static final int RESIDENT_ROOM_BYTES = 4;
     private static final int MAX_LISTED_KEYS = 1 << 20;
 
+    private static final AtomicInteger MADE = new AtomicInteger();
+
     public final Entries entries;
     public final boolean resident;
     /** Its size when it was frozen for good, or 0. */
     public volatile long frozenBytes;
 
+    /** A row's <b>place</b> is this number above the address of its entry. */
+    private final int number = MADE.incrementAndGet();
     private final ChunkPool chunks;
     private final KeySort.Pool sorters;
     private final UndoLog undo;
@@ -131,8 +136,29 @@ public final class Memtable extends Counted {
             int added = add(undo.position(), key, value, valueOffset, valueLength);
             index.set(key.tag, Entries.NONE, added);
             changed.add(key.prefix, added);
-            return;
+        } else {
+            overwrite(address, key, value, valueOffset, valueLength);
         }
+    }
+
+    /** The same for a key that has not been hashed, and need not be if its row lies at the given place. */
+    public void put(Probe key, long place, byte[] value, int valueOffset, int valueLength) {
+        if ((int) (place >>> Integer.SIZE) == number && isAt((int) place, key))
+            overwrite((int) place, key, value, valueOffset, valueLength);
+        else
+            put(key.hashed(), value, valueOffset, valueLength);
+    }
+
+    public long placeOf(int address) {
+        return (long) number << Integer.SIZE | address;
+    }
+
+    /** Whether a key's entry has an address, which may be that of any entry or {@link Entries#NONE}, and has not moved from it. */
+    public boolean isAt(int address, Probe key) {
+        return address != Entries.NONE && entries.isHomeOf(address, key);
+    }
+
+    private void overwrite(int address, Probe key, byte[] value, int valueOffset, int valueLength) {
         long stamp = entries.stamp(address);
         long gone = termAt(address, key);
         sum -= gone;
@@ -141,7 +167,7 @@ public final class Memtable extends Counted {
             changedSum -= gone;
         if (stamp < Math.max(changedSince, undo.newestMark())) entries.restamp(address);
         int moved = entries.overwrite(address, key, value, valueOffset, valueLength);
-        if (moved != address) index.set(key.tag, address, moved);
+        if (moved != address) index.set(key.hashed().tag, address, moved);
     }
 
     private long termAt(int address, Probe key) {

@@ -48,11 +48,20 @@ public final class Probe {
     }
 
     public Probe set(byte[] array, int from, int keyLength) {
+        return point(array, from, keyLength).hashed();
+    }
+
+    /** Takes a key, but leaves its hash and tag to {@link #hashed}. */
+    public Probe point(byte[] array, int from, int keyLength) {
         bytes = array;
         offset = from;
         length = keyLength;
-        hash = hasher.hashBytesToLong(array, from, keyLength);
         prefix = Bytes.prefix(array, from, keyLength);
+        return this;
+    }
+
+    public Probe hashed() {
+        hash = hasher.hashBytesToLong(bytes, offset, length);
         tag = (scramble(hash) & ~prefixBits) | (scramble(prefix) & prefixBits);
         return this;
     }
