@@ -85,7 +85,7 @@ public final class Replay {
                     }
                 }
                 apply(Frames.finish(out, 0));
-                if (entry % 250 == 0) notes = shard.takeReplacedRows(store.lastPosition(), notes, 48 << 20).rows();
+                if (entry % 250 == 0) notes = shard.takeReplacedRows(notes, 48 << 20).rows();
                 // In a node, the shard's own objects are old.
                 if (entry == 100 && million < 0) System.gc();
             }

@@ -284,16 +284,14 @@ public final class Shard {
     }
 
     /**
-     * Hands over the notes of the account rows that were written, up to a journal position at which a log entry ended. The
-     * first call starts them.
+     * Between entries, hands over the notes of the accounts that have changed since the last call. They are of use only with a view
+     * of this very moment. The first call starts them.
      *
      * @param spare where the next notes are to be written, or null to stop taking them
      * @param spaceBytes how many may gather until the next call, before they are dropped
      */
-    public ReplacedRows.Notes takeReplacedRows(long position, @Nullable Encoder spare, int spaceBytes) {
-        var notes = state.book.replaced.take(position, state.journal.lastPosition(),
-                spare == null ? new Encoder(0) : spare,
-                spaceBytes);
+    public ReplacedRows.Notes takeReplacedRows(@Nullable Encoder spare, int spaceBytes) {
+        var notes = state.book.replaced.take(state.journal.lastPosition(), spare == null ? new Encoder(0) : spare, spaceBytes);
         if (spare == null) state.book.replaced.stop();
         return notes;
     }
@@ -307,7 +305,6 @@ public final class Shard {
 
     private void arriveAt(long time) {
         state.header.clock = time;
-        state.book.replaced.endPage(state.journal.lastPosition());
         state.store.advance(time, Math.max(0, state.keys.horizon()), state.keyLifeMicros);
         state.journal.sealIfDue();
     }

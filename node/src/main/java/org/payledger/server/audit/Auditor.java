@@ -113,7 +113,7 @@ public final class Auditor implements AutoCloseable {
             watch(shard).shareNotes(NOTES_BYTES, led);
             try {
                 long takenNanos = System.nanoTime();
-                watch(shard).round(site.view(shard).join(), takenNanos, pace.restNanos() / SCRUB_SHARE / shards.size());
+                watch(shard).round(watch(shard).next(), takenNanos, pace.restNanos() / SCRUB_SHARE / shards.size());
             } catch (CompletionException | Unchecked notCaughtUp) {
                 watch(shard).interrupt();
             } catch (ViewTakenBack _) {

@@ -1,26 +1,25 @@
 package org.payledger.server.audit;
 
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Encoder;
-import org.payledger.codec.Exact;
 import org.payledger.ledger.shard.accounts.AccountRow;
 import org.payledger.ledger.shard.accounts.ReplacedRows;
 import org.payledger.ledger.shard.state.RowKeys;
+import org.payledger.ledger.store.Keys;
+import org.payledger.ledger.store.Slice;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
 
 /**
- * The records of one round, and the account rows that were written with them. Each account must have changed by exactly
- * its entries. One {@link Sketch} takes the entries less the changes, so both are read once, in order, and nothing is
- * kept for an account. Only if it is not zero are they read again, to name the accounts. {@link ReadBack} ties the
- * rows to the store.
+ * The records of one round, and the accounts that changed with them. From its noted row to the one that the view finds, each
+ * account must have changed by exactly its entries. So a write that the store has lost shows too, even if every replica lost it.
+ * One {@link Sketch} takes the entries less the changes, so both are read once, in order. Only if it is not zero are they read
+ * again, to name the accounts.
  */
 final class Interval {
-    /** An account's first and last row. */
-    private record Change(byte[] before, byte[] after) {}
+    private static final int PREFETCHED = 64;
 
     private final Findings findings;
     private final Sketch sketch = new Sketch(1);
@@ -28,6 +27,8 @@ final class Interval {
     private final Encoder notes;
     private final StoredAccount before;
     private final StoredAccount after;
+    private final Slice held = new Slice();
+    private byte[] key = {};
 
     Interval(ReplacedRows.Notes replaced, Findings findings) {
         this.findings = findings;
@@ -44,50 +45,56 @@ final class Interval {
 
     /** Its sink must have been given everything up to the end of the view. */
     void check(StoreReader end, Rights rights) {
-        Map<String, Exact> receivers = new HashMap<>();
-        for (RowNotes note = new RowNotes(notes); note.next();) {
-            if (!load(note)) continue;
-            sketch.subtractChange(before, after);
-            rights.checkAlone(after);
-            if (after.hasReceivedSince(before)) receivers.putIfAbsent(after.name(), before.received());
-        }
+        NotedAccounts noted = new NotedAccounts(notes);
+        RowNotes note = new RowNotes(notes);
+        Keys window = new Keys();
+        int[] starts = new int[PREFETCHED];
+        do {
+            window.clear();
+            while (window.count() < PREFETCHED && note.next()) {
+                if (!noted.isFirst(note)) continue;
+                starts[window.count()] = note.start;
+                window.add(note.bytes, note.keyAt, note.keyLength);
+            }
+            end.prefetch(Table.ACCOUNTS, window);
+            // This leaves the cursor on the window's last note, after which a full window goes on.
+            for (int i = 0; i < window.count(); i++)
+                check(note.moveTo(starts[i]), end, rights);
+        } while (window.count() == PREFETCHED);
         if (!sketch.agrees(0)) name(end);
-        new ReadBack(notes, end, findings).check();
-        receivers.forEach((account, received) -> {
-            byte[] key = RowKeys.account(account);
-            byte[] row = end.get(Table.ACCOUNTS, key);
-            if (row != null && after.name(key, 0, key.length).load(row, 0, row.length))
-                rights.check(end, after, received);
-        });
     }
 
-    private boolean load(RowNotes note) {
+    private void check(RowNotes note, StoreReader end, Rights rights) {
         before.name(note.bytes, note.keyAt, note.keyLength);
         after.name(note.bytes, note.keyAt, note.keyLength);
-        if (note.oldLength == 0) before.clear();
-        else if (!before.load(note.bytes, note.oldAt, note.oldLength)) return false;
-        return after.load(note.bytes, note.newAt, note.newLength);
+        if (note.rowLength == 0) before.clear();
+        else if (!before.load(note.bytes, note.rowAt, note.rowLength)) return;
+        if (key.length < note.keyLength) key = new byte[2 * note.keyLength];
+        System.arraycopy(note.bytes, note.keyAt, key, 0, note.keyLength);
+        if (!end.find(Table.ACCOUNTS, key, note.keyLength, held)) {
+            findings.addAccount(Finding.Kind.BALANCE, after.name(), Tallies.NO_ROW);
+        } else if (after.load(held.bytes, held.offset, held.length)) {
+            sketch.subtractChange(before, after);
+            if (after.hasReceivedSince(before)) rights.check(end, after, before.received());
+            else
+                rights.checkAlone(after);
+        }
     }
 
     private void name(StoreReader end) {
         Tallies tallies = new Tallies();
         JournalReader.after(start, findings.fresh()).readTo(end, Long.MAX_VALUE, tallies);
-        changes().forEach((account, change) -> Tallies.check(account, tallies.remove(account),
-                decode(account, change.before), decode(account, change.after), findings));
+        Set<String> seen = new HashSet<>();
+        for (RowNotes note = new RowNotes(notes); note.next();) {
+            String account = after.name(note.bytes, note.keyAt, note.keyLength).name();
+            if (!seen.add(account)) continue;
+            Tallies.check(account, tallies.remove(account), decode(account, note.row()),
+                    decode(account, end.get(Table.ACCOUNTS, note.key())), findings);
+        }
         for (Tallies.Tally unwritten : tallies.all()) {
             AccountRow row = decode(unwritten.account, end.get(Table.ACCOUNTS, RowKeys.account(unwritten.account)));
             Tallies.check(unwritten.account, unwritten, row, row, findings);
         }
-    }
-
-    private Map<String, Change> changes() {
-        Map<String, Change> changes = new LinkedHashMap<>();
-        for (RowNotes note = new RowNotes(notes); note.next();) {
-            changes.merge(after.name(note.bytes, note.keyAt, note.keyLength).name(),
-                    new Change(note.oldRow(), note.newRow()),
-                    (first, last) -> new Change(first.before, last.after));
-        }
-        return changes;
     }
 
     private @Nullable AccountRow decode(String account, byte @Nullable [] stored) {

@@ -11,10 +11,11 @@ final class RowNotes {
     int start;
     int keyAt;
     int keyLength;
-    int oldAt;
-    int oldLength;
-    int newAt;
-    int newLength;
+    int rowAt;
+    /** 0 for a new account. */
+    int rowLength;
+    /** Whether a later note may be of the same account. */
+    boolean mayRepeat;
     private final Decoder in;
 
     RowNotes(Encoder notes) {
@@ -26,11 +27,10 @@ final class RowNotes {
         if (!in.hasMore()) return false;
         start = in.position();
         keyLength = in.readLength();
+        rowLength = in.readLength();
+        mayRepeat = in.readBoolean();
         keyAt = in.skip(keyLength);
-        oldLength = in.readLength();
-        oldAt = in.skip(oldLength);
-        newLength = in.readLength();
-        newAt = in.skip(newLength);
+        rowAt = in.skip(rowLength);
         return true;
     }
 
@@ -45,20 +45,11 @@ final class RowNotes {
         return Arrays.copyOfRange(bytes, keyAt, keyAt + keyLength);
     }
 
-    /** Empty for a new account. */
-    byte[] oldRow() {
-        return Arrays.copyOfRange(bytes, oldAt, oldAt + oldLength);
-    }
-
-    byte[] newRow() {
-        return Arrays.copyOfRange(bytes, newAt, newAt + newLength);
+    byte[] row() {
+        return Arrays.copyOfRange(bytes, rowAt, rowAt + rowLength);
     }
 
     boolean hasKeyOf(RowNotes other) {
         return Arrays.equals(bytes, keyAt, keyAt + keyLength, other.bytes, other.keyAt, other.keyAt + other.keyLength);
-    }
-
-    boolean newRowIs(byte[] row, int offset, int length) {
-        return Arrays.equals(bytes, newAt, newAt + newLength, row, offset, offset + length);
     }
 }

@@ -21,6 +21,9 @@ import org.payledger.storage.StoreView;
 
 /** What the audit needs from its node. Any thread that may block can call it. */
 public interface Site {
+    /** @param notes null if none were asked for */
+    record Round(StoreView view, ReplacedRows.@Nullable Notes notes) {}
+
     LedgerRules rules();
 
     int shards();
@@ -51,9 +54,11 @@ public interface Site {
     /** Reads back the local replica's log and checkpoint, and says what is damaged. The replica sees to its repair. */
     CompletableFuture<Optional<String>> checkLog(int shard);
 
-    /** See {@link org.payledger.ledger.shard.Shard#takeReplacedRows}. */
-    CompletableFuture<ReplacedRows.Notes> takeReplacedRows(int shard, long position, @Nullable Encoder spare,
-            int spaceBytes);
+    /** A {@link #view}, and the notes that end with it. See {@link org.payledger.ledger.shard.Shard#takeReplacedRows}. */
+    CompletableFuture<Round> endRound(int shard, @Nullable Encoder spare, int spaceBytes);
+
+    /** Has the local replica take no more notes. */
+    void stopNotes(int shard);
 
     /** See {@link org.payledger.consensus.Replica#reportFault}. */
     void reportFault(int shard, RuntimeException failure);

@@ -14,6 +14,7 @@ import org.payledger.ledger.store.Slice;
 
 /** The exact sums that a stretch of the journal adds to each account that it touches. */
 final class Tallies implements Figure.Sink {
+    static final String NO_ROW = "has entries but no stored balance";
     private static final String SEVERAL = "several currencies";
 
     /** One account's sums. */
@@ -68,7 +69,7 @@ final class Tallies implements Figure.Sink {
     /** Checks that an account's row went from one state to another by its tally. Null is no tally, or no row. */
     static void check(String account, @Nullable Tally tally, @Nullable AccountRow before, @Nullable AccountRow after,
             Findings findings) {
-        String fault = after == null ? "has entries but no stored balance" : fault(tally, before, after);
+        String fault = after == null ? NO_ROW : fault(tally, before, after);
         if (fault != null) findings.addAccount(Finding.Kind.BALANCE, account, fault);
     }
 

@@ -97,14 +97,25 @@ final class Watch implements AutoCloseable {
         return taken;
     }
 
+    /** Waits for the next view, and on a leader for its notes. It must be given to {@link #round}. */
+    Site.Round next() {
+        int shard = findings.shard();
+        boolean leads = site.leads(shard);
+        if (!leads && spare == null) return new Site.Round(site.view(shard).join(), null);
+        Encoder next = leads ? Objects.requireNonNullElseGet(spare, () -> new Encoder(0)) : null;
+        Site.Round round = site.endRound(shard, next, notesBytes).join();
+        spare = leads ? Objects.requireNonNull(round.notes()).rows() : null;
+        return round;
+    }
+
     /**
      * Audits up to a view, and then scrubs it for a while if a scrub is due. It takes the view over.
      *
      * @param takenNanos when the view was asked for
      */
-    void round(StoreView view, long takenNanos, long scrubNanos) {
-        try (view) {
-            meters.audit(() -> followUnlessEvicted(new HotReader(view)));
+    void round(Site.Round round, long takenNanos, long scrubNanos) {
+        try (StoreView view = round.view()) {
+            meters.audit(() -> followUnlessEvicted(new HotReader(view), round.notes()));
             auditedNanos = takenNanos;
             meters.scrub(() -> scrubBoth(view, scrubNanos));
         }
@@ -122,9 +133,9 @@ final class Watch implements AutoCloseable {
     }
 
     /** A replica that was away may have been given a checkpoint without the records that come next. A scrub covers those. */
-    private long followUnlessEvicted(HotReader view) {
+    private long followUnlessEvicted(HotReader view, ReplacedRows.@Nullable Notes notes) {
         try {
-            return follow(view);
+            return follow(view, notes);
         } catch (Evicted _) {
             close();
             tail = null;
@@ -134,23 +145,18 @@ final class Watch implements AutoCloseable {
     }
 
     /** Returns the number of new records. */
-    private long follow(HotReader view) {
+    private long follow(HotReader view, ReplacedRows.@Nullable Notes notes) {
         if (tail == null) tail = new JournalReader(findings, view);
         long fresh = view.lastPosition() - tail.position();
         if (fresh < 0) throw new Unchecked("the replica has gone back to its checkpoint");
-        boolean leads = site.leads(findings.shard());
-        if (leads || spare != null) checkBalances(tail, view, leads);
+        if (notes != null) checkBalances(tail, view, notes);
         else
             tail.skim(view);
         if (broken.isEmpty()) broken = tail.broken();
         return fresh;
     }
 
-    private void checkBalances(JournalReader reader, HotReader view, boolean goesOn) {
-        Encoder next = goesOn ? Objects.requireNonNullElseGet(spare, () -> new Encoder(0)) : null;
-        ReplacedRows.Notes notes = site.takeReplacedRows(findings.shard(), view.lastPosition(), next, notesBytes)
-                .join();
-        spare = goesOn ? notes.rows() : null;
+    private void checkBalances(JournalReader reader, HotReader view, ReplacedRows.Notes notes) {
         fullness = notes.overflowed() ? OVERFLOWED : (double) notes.rows().size() / Math.max(1, notesBytes);
         if (notes.overflowed()) scrubDueNanos = System.nanoTime();
         // Such notes were begun for an earlier watch, and some of their records have been passed.
@@ -238,7 +244,7 @@ final class Watch implements AutoCloseable {
     public void close() {
         if (spare == null) return;
         spare = null;
-        site.takeReplacedRows(findings.shard(), 0, null, 0);
+        site.stopNotes(findings.shard());
         scrubDueNanos = System.nanoTime();
     }
 }

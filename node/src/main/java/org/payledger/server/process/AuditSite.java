@@ -16,7 +16,6 @@ import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Volume;
 import org.payledger.ledger.shard.Shard;
-import org.payledger.ledger.shard.accounts.ReplacedRows;
 import org.payledger.server.audit.Site;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Maps;
@@ -111,9 +110,13 @@ public record AuditSite(Maps maps, Hosts hosts, BackgroundGateway background, Vo
     }
 
     @Override
-    public CompletableFuture<ReplacedRows.Notes> takeReplacedRows(int shard, long position, @Nullable Encoder spare,
-            int spaceBytes) {
-        return locally(shard, (ledger, _) -> ledger.takeReplacedRows(position, spare, spaceBytes));
+    public CompletableFuture<Round> endRound(int shard, @Nullable Encoder spare, int spaceBytes) {
+        return locally(shard, (ledger, store) -> new Round(store.view(), ledger.takeReplacedRows(spare, spaceBytes)));
+    }
+
+    @Override
+    public void stopNotes(int shard) {
+        var _ = locally(shard, (ledger, _) -> ledger.takeReplacedRows(null, 0));
     }
 
     @Override

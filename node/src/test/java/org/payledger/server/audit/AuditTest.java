@@ -161,13 +161,13 @@ class AuditTest {
 
     private Watch watch(int node, int shard) {
         Watch watch = new Watch(rig.nodes.get(node), rig.nodes.get(node).findings(shard), meters);
-        round(watch, node);
+        round(watch);
         return watch;
     }
 
     /** Each ends an interval, and takes the smallest step of a scrub. */
-    private void round(Watch watch, int node) {
-        watch.round(rig.nodes.get(node).view(watch.findings().shard()).join(), 0, 0);
+    private void round(Watch watch) {
+        watch.round(watch.next(), 0, 0);
     }
 
     private double count(String meter) {
@@ -200,7 +200,7 @@ class AuditTest {
         });
         for (boolean last = false; !last;) {
             last = trading.isDone();
-            watches.forEach(watch -> round(watch, 0));
+            watches.forEach(watch -> round(watch));
             assertThat(rig.verify().findings()).isEmpty();
         }
         trading.join();
@@ -217,7 +217,7 @@ class AuditTest {
             Order topUp = new Order.Transfer("funding:USD", "c0", Checks.MAX_AMOUNT, "USD", NONE);
             rig.call(gateway -> CompletableFuture.allOf(IntStream.range(0, 2100)
                     .mapToObj(i -> gateway.submit("big" + i, topUp)).toArray(CompletableFuture[]::new)));
-            round(watch, 0);
+            round(watch);
             assertThat(watch.allFindings()).isEmpty();
         }
         assertThat(verify()).isEmpty();
@@ -270,14 +270,14 @@ class AuditTest {
     void aFollowerFindsANewRecordThatDoesNotMatchItsChain() {
         try (Watch watch = watch(1, homeOf("c1"))) {
             while (count("scrubs") == 0) {
-                round(watch, 1);
+                round(watch);
             }
             trade(3);
-            round(watch, 1);
+            round(watch);
             assertThat(watch.allFindings()).isEmpty();
             Recorded paid = submit(payment("c1"));
             alterRecord(paid, paid.cause(), 1);
-            round(watch, 1);
+            round(watch);
             assertThat(brief(watch.allFindings())).containsExactly("1 CHAIN the journal");
         }
     }
@@ -303,7 +303,7 @@ class AuditTest {
             int steps = 0;
             for (; count("scrubs") == 0; steps++) {
                 submit(payment("c2"));
-                round(watch, 1);
+                round(watch);
             }
             assertThat(steps).isGreaterThan(1);
             assertThat(brief(watch.allFindings())).containsExactly("1 BALANCE account c2");
@@ -315,7 +315,7 @@ class AuditTest {
     void aBalanceThatDidNotFollowItsEntriesIsNamedHoweverBusyTheRound(boolean postedToAgain) {
         try (Watch watch = watch(0, homeOf("c3"))) {
             while (count("scrubs") == 0) {
-                round(watch, 0);
+                round(watch);
             }
             submit(payment("c3"));
             alterRow(0, homeOf("c3"), "c3", sums -> sums.post(-1), counters -> counters);
@@ -324,7 +324,7 @@ class AuditTest {
                     .mapToObj(i -> gateway
                             .createAccount(new AccountDefinition("n" + i, AccountKind.CUSTOMER, "USD", 1, 0)))
                     .toArray(CompletableFuture[]::new)));
-            round(watch, 0);
+            round(watch);
             assertThat(brief(watch.allFindings())).containsExactly("0 BALANCE account c3");
         }
     }
@@ -333,14 +333,14 @@ class AuditTest {
     void theEndOfAnIntervalNamesTheAccountsOfAnEntryThatWasNotPostedAsItSays() {
         try (Watch watch = watch(0, homeOf("c3"))) {
             while (count("scrubs") == 0) {
-                round(watch, 0);
+                round(watch);
             }
             Recorded paid = submit(payment("c3"));
             for (int i = 0; i < 100; i++)
                 submit(payment("c3"));
             alterRecord(paid, paid.cause(), 1, -1);
             rig.nodes.getFirst().altered.putAll(rig.nodes.get(1).altered);
-            round(watch, 0);
+            round(watch);
             assertThat(brief(watch.allFindings())).containsExactlyInAnyOrder("0 CHAIN the journal",
                     "0 BALANCE account c3", "0 BALANCE account m");
         }
@@ -351,10 +351,11 @@ class AuditTest {
         try (Watch watch = watch(0, homeOf("late"))) {
             // This may write a seal, and the next entry then writes none.
             rig.call(Gateway::snapshot);
-            StoreView view = rig.nodes.getFirst().view(homeOf("late")).join();
+            Site.Round next = watch.next();
             rig.call(
                     gateway -> gateway.createAccount(new AccountDefinition("late", AccountKind.MERCHANT, "USD", 0, 0)));
-            watch.round(view, 0, 0);
+            watch.round(next, 0, 0);
+            round(watch);
             assertThat(watch.allFindings()).isEmpty();
         }
     }
@@ -366,19 +367,19 @@ class AuditTest {
         Rig.Node node = rig.nodes.getFirst();
         try (Watch watch = watch(0, shard)) {
             watch.shareNotes(16L * share, 16);
-            round(watch, 0);
+            round(watch);
             for (int i = 0; i < 200; i++) {
-                submit(payment("c0"));
+                var opened = new AccountDefinition("n" + i, AccountKind.CUSTOMER, "USD", 1, 0);
+                rig.call(gateway -> gateway.createAccount(opened));
             }
-            ReplacedRows.Notes notes;
-            try (StoreView view = node.view(shard).join()) {
-                notes = node.takeReplacedRows(shard, view.lastPosition(), new Encoder(share), share / 4).join();
-            }
+            Site.Round ended = node.endRound(shard, new Encoder(share), share / 4).join();
+            ended.view().close();
+            ReplacedRows.Notes notes = requireNonNull(ended.notes());
             assertThat(notes.overflowed()).isTrue();
             assertThat(notes.rows().array().length).isLessThanOrEqualTo(share / 2);
             for (int i = 0; i < 3; i++) {
                 submit(payment("c0"));
-                round(watch, 0);
+                round(watch);
             }
             assertThat(watch.allFindings()).isEmpty();
         }
@@ -413,7 +414,7 @@ class AuditTest {
                 Mended.set(Register.UNSET, Mended.DUE).value()));
         try (Watch watch = watch(0, away)) {
             for (int turn = 0; turn < 200 && watch.findings().all().isEmpty(); turn++) {
-                round(watch, 0);
+                round(watch);
                 rig.call(Gateway::snapshot);
             }
             assertThat(brief(watch.findings().all())).isEmpty();

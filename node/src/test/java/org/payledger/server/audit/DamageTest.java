@@ -272,7 +272,7 @@ class DamageTest extends DamageScript {
         Findings findings = node.findings(shard);
         findings.add(Kind.STATE, "a payment", "had a wrong state, which has since been put right");
         try (Watch watch = new Watch(node, findings, new Meters(new SimpleMeterRegistry()))) {
-            Runnable round = () -> watch.round(node.view(shard).join(), 0, Duration.ofMillis(5).toNanos());
+            Runnable round = () -> watch.round(watch.next(), 0, Duration.ofMillis(5).toNanos());
             for (int i = 0; i < 1000 && !findings.hasCheckedJournal(); i++)
                 round.run();
             assertThat(findings.hasCheckedJournal()).isTrue();
@@ -286,7 +286,7 @@ class DamageTest extends DamageScript {
     private static List<Finding> scrubInShortRounds(Rig.Node node, int shard) {
         try (Watch watch = new Watch(node, node.findings(shard), new Meters(new SimpleMeterRegistry()))) {
             for (int round = 0; round < 1000; round++)
-                watch.round(node.view(shard).join(), 0, Duration.ofMillis(5).toNanos());
+                watch.round(watch.next(), 0, Duration.ofMillis(5).toNanos());
             return watch.allFindings();
         }
     }
@@ -330,7 +330,7 @@ class DamageTest extends DamageScript {
         byte[] key = stateOf(reversed);
         byte[] state = Objects.requireNonNull(node.stores.get(reversed.shard()).get(Table.STATES, key));
         try (Watch watch = new Watch(node, node.findings(reversed.shard()), new Meters(new SimpleMeterRegistry()))) {
-            Runnable round = () -> watch.round(node.view(reversed.shard()).join(), 0, Duration.ofMinutes(1).toNanos());
+            Runnable round = () -> watch.round(watch.next(), 0, Duration.ofMinutes(1).toNanos());
             change(1, reversed.shard(), store -> store.delete(Table.STATES, key));
             round.run();
             assertThat(watch.allFindings()).map(Finding::kind).containsExactly(Kind.STATE);
@@ -351,11 +351,11 @@ class DamageTest extends DamageScript {
         assertThat(rig.verify().findings()).isNotEmpty()
                 .allMatch(finding -> finding.node() == 1 && finding.sentence().contains("7.log is damaged"));
         try (Watch watch = new Watch(node, node.findings(0), new Meters(new SimpleMeterRegistry()))) {
-            watch.round(node.view(0).join(), 0, Duration.ofMinutes(1).toNanos());
+            watch.round(watch.next(), 0, Duration.ofMinutes(1).toNanos());
             assertThat(watch.allFindings()).map(Finding::kind).containsExactly(Kind.UNREADABLE);
             node.logDamage = Optional.empty();
             watch.interrupt();
-            watch.round(node.view(0).join(), 0, Duration.ofMinutes(1).toNanos());
+            watch.round(watch.next(), 0, Duration.ofMinutes(1).toNanos());
             assertThat(watch.allFindings()).isEmpty();
         }
     }

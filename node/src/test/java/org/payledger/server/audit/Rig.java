@@ -25,7 +25,6 @@ import org.payledger.ledger.model.Ids;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Volume;
-import org.payledger.ledger.shard.accounts.ReplacedRows;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
 import org.payledger.net.Lane;
@@ -125,12 +124,17 @@ final class Rig implements AutoCloseable {
         }
 
         @Override
-        public CompletableFuture<ReplacedRows.Notes> takeReplacedRows(int shard, long position,
-                @Nullable Encoder spare, int spaceBytes) {
-
+        public CompletableFuture<Round> endRound(int shard, @Nullable Encoder spare, int spaceBytes) {
             synchronized (ledger) {
-                return CompletableFuture
-                        .completedFuture(ledger.replica(shard, number).takeReplacedRows(position, spare, spaceBytes));
+                return view(shard).thenApply(
+                        view -> new Round(view, ledger.replica(shard, number).takeReplacedRows(spare, spaceBytes)));
+            }
+        }
+
+        @Override
+        public void stopNotes(int shard) {
+            synchronized (ledger) {
+                ledger.replica(shard, number).takeReplacedRows(null, 0);
             }
         }
 

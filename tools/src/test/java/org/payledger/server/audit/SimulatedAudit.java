@@ -31,7 +31,7 @@ public final class SimulatedAudit {
         this.node = node;
         site = (Site) Proxy.newProxyInstance(Site.class.getClassLoader(), new Class<?>[]{Site.class},
                 (_, method, given) -> switch (method.getName()) {
-                    case "view", "checkFiles", "takeReplacedRows" ->
+                    case "view", "checkFiles", "endRound" ->
                         await.apply((CompletableFuture<?>) method.invoke(real, given));
                     default -> method.invoke(real, given);
                 });
@@ -45,7 +45,7 @@ public final class SimulatedAudit {
             Watch watch = watches.computeIfAbsent(shard,
                     _ -> new Watch(site, new Findings(node, shard, new Ids(site.rules())), meters));
             try {
-                watch.round(site.view(shard).join(), nowNanos, NO_HURRY_NANOS);
+                watch.round(watch.next(), nowNanos, NO_HURRY_NANOS);
                 audited = true;
             } catch (CompletionException | Unchecked | CancellationException | UncheckedIOException _) {
                 watch.interrupt();

@@ -59,6 +59,8 @@ public final class Account {
     byte[] bytes = new byte[96];
     int keyLength;
     int storedLength;
+    /** The last position in the row that the store holds, or 0. */
+    long storedPosition;
     /** See {@link Slice#place}. */
     long place;
 
@@ -81,6 +83,7 @@ public final class Account {
         if (bytes.length < keyLength) bytes = new byte[2 * keyLength];
         RowKeys.account(bytes, slot, id, from, length);
         storedLength = 0;
+        storedPosition = 0;
         place = Slice.NOWHERE;
     }
 
@@ -270,6 +273,7 @@ public final class Account {
         if (bytes.length < keyLength + length) bytes = Arrays.copyOf(bytes, 2 * (keyLength + length));
         System.arraycopy(row, from, bytes, keyLength, length);
         storedLength = length;
+        storedPosition = lastPosition;
         sums.setDifference(STORED_BALANCE, CREDITS, DEBITS);
         touched = false;
     }

@@ -6,69 +6,41 @@ import org.payledger.codec.Encoder;
 import org.payledger.ledger.model.Hashes;
 
 /**
- * Where the latest note of each of some accounts starts. A busy round has a hundred thousand. As objects they would
+ * The accounts whose notes may repeat. A round that is full of holds has a hundred thousand. As objects they would
  * outlive a young collection, and lengthen its pause for the whole node.
  */
-final class LatestNotes {
-    static final int NONE = -1;
+final class NotedAccounts {
     private static final int FIRST_SLOTS = 1 << 10;
-    private static final int LINE_BYTES = 64;
-    private static final int NOTE_LINES = 3;
     /** Callers choose account ids, and must not be able to choose slots. */
     private static final long SEED = new SecureRandom().nextLong();
-
-    /** It keeps the compiler from dropping the loads of {@link #prefetch}. */
-    long loadedSum;
 
     private final RowNotes kept;
     /** Each is 32 bits of a key's hash above its note's start plus one, or 0. */
     private long[] slots = new long[FIRST_SLOTS];
     private int count;
 
-    LatestNotes(Encoder notes) {
+    NotedAccounts(Encoder notes) {
         kept = new RowNotes(notes);
     }
 
-    /**
-     * Loads the slots of some {@linkplain #hashOf hashes}, and the notes that they lead to. Such loads wait for memory together.
-     */
-    void prefetch(int[] hashes, int count) {
-        long sum = 0;
-        for (int i = 0; i < count; i++)
-            sum += slots[homeOf(hashes[i])];
-        for (int i = 0; i < count; i++) {
-            int start = (int) slots[homeOf(hashes[i])];
-            for (int line = 0; line < NOTE_LINES; line++)
-                sum += kept.bytes[Math.min(start + line * LINE_BYTES, kept.bytes.length - 1)];
-        }
-        loadedSum += sum;
-    }
-
-    /** If a note's account is here, makes this its latest note and returns the one before. Otherwise {@link #NONE}. */
-    int replace(RowNotes note, int hash) {
+    /** Whether a note is its account's first. It must be asked about every note, in order. */
+    boolean isFirst(RowNotes note) {
+        if (count == 0 && !note.mayRepeat) return true;
+        int hash = hashOf(note);
         for (int at = homeOf(hash); slots[at] != 0; at = homeOf(at + 1)) {
-            if (hashIn(slots[at]) != hash || !kept.moveTo(startIn(slots[at])).hasKeyOf(note)) continue;
-            slots[at] = slot(hash, note.start);
-            return kept.start;
+            if (hashIn(slots[at]) == hash && kept.moveTo(startIn(slots[at])).hasKeyOf(note)) return false;
         }
-        return NONE;
+        if (note.mayRepeat) add(note, hash);
+        return true;
     }
 
-    /** Adds the note of an account that is not here. */
-    void add(RowNotes note, int hash) {
+    private void add(RowNotes note, int hash) {
         if (++count > slots.length / 2) {
             long[] old = slots;
             slots = new long[2 * old.length];
             Arrays.stream(old).filter(slot -> slot != 0).forEach(this::place);
         }
         place(slot(hash, note.start));
-    }
-
-    /** In the order of the notes. */
-    int[] starts() {
-        int[] starts = Arrays.stream(slots).filter(slot -> slot != 0).mapToInt(LatestNotes::startIn).toArray();
-        Arrays.sort(starts);
-        return starts;
     }
 
     private void place(long slot) {
@@ -82,7 +54,7 @@ final class LatestNotes {
         return hash & (slots.length - 1);
     }
 
-    static int hashOf(RowNotes note) {
+    private static int hashOf(RowNotes note) {
         long hash = SEED;
         for (int at = 0; at < note.keyLength; at += Long.BYTES)
             hash = Hashes
