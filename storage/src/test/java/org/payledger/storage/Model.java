@@ -77,7 +77,8 @@ public final class Model {
     public static void write(Store store, Table table, byte[] key, byte @Nullable [] value) {
         byte[] bytes = value == null ? key : value;
         int length = value == null ? RowHash.DELETED : value.length;
-        store.write(table, key, key.length, bytes, 0, length, RowHash.of(key, 0, key.length, bytes, 0, length), Slice.NOWHERE);
+        store.write(table, key, key.length, bytes, 0, length, RowHash.of(key, 0, key.length, bytes, 0, length),
+                Slice.NOWHERE);
     }
 
     /** Compares every row and every journal record. */

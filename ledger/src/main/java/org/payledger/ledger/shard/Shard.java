@@ -291,7 +291,8 @@ public final class Shard {
      * @param spaceBytes how many may gather until the next call, before they are dropped
      */
     public ReplacedRows.Notes takeReplacedRows(@Nullable Encoder spare, int spaceBytes) {
-        var notes = state.book.replaced.take(state.journal.lastPosition(), spare == null ? new Encoder(0) : spare, spaceBytes);
+        var notes = state.book.replaced.take(state.journal.lastPosition(), spare == null ? new Encoder(0) : spare,
+                spaceBytes);
         if (spare == null) state.book.replaced.stop();
         return notes;
     }

@@ -11,9 +11,12 @@ public interface Store extends StoreReader {
         put(table, Arrays.copyOf(key, keyLength), Arrays.copyOfRange(value, offset, offset + length));
     }
 
-    /** The same for a row that was found at a {@linkplain Slice#place place}. If it still lies there, it is not looked for again. */
-    default void replace(Table table, byte[] key, int keyLength, byte[] value, int length, long place) {
-        put(table, key, keyLength, value, 0, length);
+    /**
+     * The same for a value that follows its key in one array, and replaces one that was found at a {@linkplain Slice#place place}.
+     * If the row still lies there, it is not looked for again.
+     */
+    default void replace(Table table, byte[] row, int keyLength, int valueLength, long place) {
+        put(table, row, keyLength, row, keyLength, valueLength);
     }
 
     void delete(Table table, byte[] key);

@@ -83,7 +83,8 @@ final class IntegrityTest {
     @Test
     void twoRowsCannotSwapTheirValues() {
         for (int row = 0; row < 2; row++)
-            store.write(Table.STATES, key(row), 4, key(1 - row), 0, 4, RowHash.of(key(row), 0, 4, key(row), 0, 4), Slice.NOWHERE);
+            store.write(Table.STATES, key(row), 4, key(1 - row), 0, 4, RowHash.of(key(row), 0, 4, key(row), 0, 4),
+                    Slice.NOWHERE);
         assertThat(isProvedAfterCheck()).isFalse();
     }
 

@@ -1,5 +1,8 @@
 package org.payledger.ledger.shard.accounts;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +32,15 @@ public final class Account {
     private static final Codec<Home> HOMES = Codec.of(Home.class);
     private static final AccountKind[] KINDS = AccountKind.values();
     private static final AccountRow.Phase[] PHASES = AccountRow.Phase.values();
+
+    private static final VarHandle NUMBERS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+    // Where the last four lie among the six numbers that end a short row.
+    private static final int CREDITS_AT = 2 * Long.BYTES;
+    private static final int DEBITS_AT = 3 * Long.BYTES;
+    private static final int TIME_AT = 4 * Long.BYTES;
+    private static final int LAST_AT = 5 * Long.BYTES;
+    private static final int NUMBERS_BYTES = 6 * Long.BYTES;
 
     // The places of its sums, which are in the order of the row.
     private static final int BORROWED = 0;
@@ -65,6 +77,8 @@ public final class Account {
     long place;
 
     private final Exacts sums = new Exacts(SCRATCH + 1);
+    /** Whether the stored row is a {@link ShortAccountRow}, and nothing but entries has changed the account since it was loaded. */
+    private boolean plain;
     private int era;
     private boolean atHome;
     private long created;
@@ -134,24 +148,32 @@ public final class Account {
     void loadShort(Decoder in) {
         kind = in.readConstant(KINDS);
         currency = in.readString();
-        created = since = in.readFixed();
-        openingBalance = epoch = in.readFixed();
-        sums.clear();
-        sums.set(CREDITS, in.readFixed());
-        sums.set(DEBITS, in.readFixed());
-        lastTime = in.readFixed();
-        long last = in.readFixed();
+        byte[] row = in.array();
+        int at = in.skip(NUMBERS_BYTES);
+        created = since = (long) NUMBERS.get(row, at);
+        openingBalance = epoch = (long) NUMBERS.get(row, at + Long.BYTES);
+        if (!plain) clearAllButEntries();
+        plain = true;
+        sums.set(CREDITS, (long) NUMBERS.get(row, at + CREDITS_AT));
+        sums.set(DEBITS, (long) NUMBERS.get(row, at + DEBITS_AT));
+        lastTime = (long) NUMBERS.get(row, at + TIME_AT);
+        long last = (long) NUMBERS.get(row, at + LAST_AT);
         lastPosition = last >>> ShortAccountRow.POSITION_SHIFT;
         unmarked = (int) (last >>> Byte.SIZE) & 0xFF;
         int role = (int) last & 0xFF;
         if (role > PHASES.length) throw new MalformedException("an account has an unknown role");
         atHome = role == 0;
         if (!atHome) phase = PHASES[role - 1];
+    }
+
+    private void clearAllButEntries() {
+        sums.clear();
         creditLimit = era = links = activeLinks = 0;
         blocked = false;
     }
 
     private void loadFull(Decoder in) {
+        plain = false;
         kind = in.readConstant(KINDS);
         currency = in.readString();
         atHome = in.skipIf(AT_HOME);
@@ -202,8 +224,7 @@ public final class Account {
     /** Writes its row as a {@link ShortAccountRow} if that can hold it, and otherwise in full. */
     void write(Encoder out) {
         boolean fits = creditLimit == 0 && !blocked && era == 0 && (!atHome || links == 0)
-                && sums.areZero(BORROWED, REPAID)
-                && sums.areZero(RESERVED, UNDONE) && sums.fitsLong(CREDITS) && sums.fitsLong(DEBITS);
+                && sums.areZero(BORROWED, REPAID) && sums.areZero(RESERVED, UNDONE) && entriesFitShortRow();
         if (!fits) {
             writeFull(out);
             return;
@@ -213,11 +234,34 @@ public final class Account {
         out.writeString(currency);
         out.writeFixed(atHome ? created : since);
         out.writeFixed(atHome ? openingBalance : epoch);
-        out.writeFixed(sums.low(CREDITS));
-        out.writeFixed(sums.low(DEBITS));
-        out.writeFixed(lastTime);
-        out.writeFixed(lastPosition << ShortAccountRow.POSITION_SHIFT | (long) unmarked << Byte.SIZE
+        for (int at = CREDITS_AT; at < NUMBERS_BYTES; at += Long.BYTES)
+            out.writeFixed(0);
+        writeEntries(out.array(), out.size());
+    }
+
+    private boolean entriesFitShortRow() {
+        return sums.fitsLong(CREDITS) && sums.fitsLong(DEBITS);
+    }
+
+    /** Writes what entries change in the {@link ShortAccountRow} that ends at an index. */
+    private void writeEntries(byte[] row, int end) {
+        int at = end - NUMBERS_BYTES;
+        NUMBERS.set(row, at + CREDITS_AT, sums.low(CREDITS));
+        NUMBERS.set(row, at + DEBITS_AT, sums.low(DEBITS));
+        NUMBERS.set(row, at + TIME_AT, lastTime);
+        NUMBERS.set(row, at + LAST_AT, lastPosition << ShortAccountRow.POSITION_SHIFT | (long) unmarked << Byte.SIZE
                 | (atHome ? 0 : phase.ordinal() + 1));
+    }
+
+    /** Whether it has had entries since it was stored, and its row can take them {@linkplain #storeInPlace where it is}. */
+    boolean changesInPlace() {
+        return plain && lastPosition != storedPosition && entriesFitShortRow();
+    }
+
+    /** Brings the row after its key up to date. */
+    void storeInPlace() {
+        writeEntries(bytes, keyLength + storedLength);
+        noteStored();
     }
 
     /** Writes the bytes of its {@link #row}. */
@@ -273,6 +317,11 @@ public final class Account {
         if (bytes.length < keyLength + length) bytes = Arrays.copyOf(bytes, 2 * (keyLength + length));
         System.arraycopy(row, from, bytes, keyLength, length);
         storedLength = length;
+        plain &= row[from] == ShortAccountRow.MARK;
+        noteStored();
+    }
+
+    private void noteStored() {
         storedPosition = lastPosition;
         sums.setDifference(STORED_BALANCE, CREDITS, DEBITS);
         touched = false;
@@ -295,6 +344,7 @@ public final class Account {
 
     public void setRole(AccountRow.Role role) {
         touched = true;
+        plain = false;
         atHome = role instanceof AccountRow.AtHome;
         switch (role) {
             case AccountRow.AtHome at -> {
@@ -353,7 +403,8 @@ public final class Account {
 
     /** Credits a positive amount, or debits a negative one. */
     void post(long amount) {
-        add(amount > 0 ? CREDITS : DEBITS, Math.abs(amount));
+        sums.add(amount > 0 ? CREDITS : DEBITS, Math.abs(amount));
+        touched = true;
     }
 
     /** Changes its pending money, in a transaction whose entry for it was of some amount. The rest of that was confirmed money. */
@@ -431,7 +482,7 @@ public final class Account {
         sums.setDifference(SCRATCH, DEBITS, CREDITS);
         sums.add(SCRATCH, debit);
         if (creditLimit != 0) sums.add(SCRATCH, -creditLimit);
-        if (!sums.areZero(RESERVED, PENDING)) {
+        if (!plain && !sums.areZero(RESERVED, PENDING)) {
             sums.add(SCRATCH, sums.high(PENDING), sums.low(PENDING));
             sums.addDifference(SCRATCH, RESERVED, RELEASED);
             sums.addDifference(SCRATCH, GIVEN, RECEIVED);
@@ -462,10 +513,12 @@ public final class Account {
     private void set(int sum, Exact value) {
         sums.set(sum, value);
         touched = true;
+        plain = false;
     }
 
     private void add(int sum, long amount) {
         sums.add(sum, amount);
         touched = true;
+        plain = false;
     }
 }

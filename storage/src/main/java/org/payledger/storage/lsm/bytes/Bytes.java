@@ -49,6 +49,10 @@ public final class Bytes {
         return (long) WORDS.get(bytes, offset);
     }
 
+    static void putWord(byte[] bytes, int offset, long word) {
+        WORDS.set(bytes, offset, word);
+    }
+
     public static int getInt(byte[] bytes, int offset) {
         return (int) INTS.get(bytes, offset);
     }

@@ -38,11 +38,31 @@ public final class Memory {
     }
 
     public static void get(long address, byte[] into, int length) {
-        MemorySegment.copy(ALL, ValueLayout.JAVA_BYTE, address, into, 0, length);
+        if (!isFewWords(length)) {
+            MemorySegment.copy(ALL, ValueLayout.JAVA_BYTE, address, into, 0, length);
+            return;
+        }
+        int last = length - Long.BYTES;
+        for (int at = 0;; at = Math.min(at + Long.BYTES, last)) {
+            Bytes.putWord(into, at, getLong(address + at));
+            if (at == last) return;
+        }
     }
 
     public static void put(long address, byte[] bytes, int offset, int length) {
-        MemorySegment.copy(bytes, offset, ALL, ValueLayout.JAVA_BYTE, address, length);
+        if (!isFewWords(length)) {
+            MemorySegment.copy(bytes, offset, ALL, ValueLayout.JAVA_BYTE, address, length);
+            return;
+        }
+        int last = length - Long.BYTES;
+        for (int at = 0;; at = Math.min(at + Long.BYTES, last)) {
+            putLong(address + at, Bytes.getWord(bytes, offset + at));
+            if (at == last) return;
+        }
+    }
+
+    private static boolean isFewWords(int length) {
+        return length >= Long.BYTES && length <= 64;
     }
 
     public static void copy(long from, long to, int length) {
