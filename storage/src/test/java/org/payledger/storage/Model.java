@@ -40,6 +40,8 @@ public final class Model {
 
     /** Applies random writes to both the store and this model, and compares random reads between them. */
     public void exercise(Store store, Random random, int steps) {
+        // This is nearly always another row's, or one that has moved or been flushed.
+        long earlierPlace = Slice.NOWHERE;
         for (int step = 0; step < steps; step++) {
             Table table = TABLES.get(random.nextInt(TABLES.size()));
             byte[] key = key(random);
@@ -53,7 +55,8 @@ public final class Model {
             switch (random.nextInt(10)) {
                 case 0, 1, 2, 3 -> {
                     byte[] value = value(random);
-                    write(store, table, key, value);
+                    write(store, table, key, value, step % 3 == 0 ? placeOf(store, table, key) : earlierPlace);
+                    if (step % 4 == 0) earlierPlace = placeOf(store, table, key);
                     rows(table).put(key, value);
                 }
                 case 4 -> {
@@ -73,12 +76,21 @@ public final class Model {
         }
     }
 
+    private static long placeOf(Store store, Table table, byte[] key) {
+        Slice found = new Slice();
+        store.find(table, key, key.length, found);
+        return found.place;
+    }
+
     /** Writes as a shard does, with the row's hash. A null value deletes it. */
     public static void write(Store store, Table table, byte[] key, byte @Nullable [] value) {
+        write(store, table, key, value, Slice.NOWHERE);
+    }
+
+    private static void write(Store store, Table table, byte[] key, byte @Nullable [] value, long place) {
         byte[] bytes = value == null ? key : value;
         int length = value == null ? RowHash.DELETED : value.length;
-        store.write(table, key, key.length, bytes, 0, length, RowHash.of(key, 0, key.length, bytes, 0, length),
-                Slice.NOWHERE);
+        store.write(table, key, key.length, bytes, 0, length, RowHash.of(key, 0, key.length, bytes, 0, length), place);
     }
 
     /** Compares every row and every journal record. */

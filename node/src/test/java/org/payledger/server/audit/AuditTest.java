@@ -97,13 +97,17 @@ class AuditTest {
         return new Order.Payment(customer, "m", 100, 3, "USD", NONE);
     }
 
+    private static Order hold(String customer) {
+        return new Order.Hold(customer, "m", 50, "USD", 600, NONE);
+    }
+
     /** Every kind of record, with rights moving both ways, and a seal after each round. */
     private void trade(int rounds) {
         for (int round = 0; round < rounds; round++) {
             String customer = "c" + random.nextInt(CUSTOMERS);
             submit(new Order.Transfer("funding:USD", "m", 500, "USD", NONE));
             Recorded paid = submit(payment(customer));
-            Order hold = new Order.Hold(customer, "m", 50, "USD", 600, NONE);
+            Order hold = hold(customer);
             submit(new Order.Release(submit(hold).id()));
             submit(new Order.Capture(submit(hold).id(), 40, 0, NONE));
             submit(hold);
@@ -329,6 +333,48 @@ class AuditTest {
         }
     }
 
+    /** In one round, P pays and H places a hold. The store loses the write of a lower-case letter. */
+    @ParameterizedTest
+    @ValueSource(strings = {"p", "pP", "Pp", "PpP", "h", "hH", "Hh", "hP", "Hp", "HpP", "Ph", "PhP", "HHPHP", "PHPH"})
+    void aWriteThatTheStoreLostIsNamedWhateverCameBeforeOrAfterIt(String steps) {
+        Store store = rig.nodes.getFirst().stores.get(homeOf("c3"));
+        Store follower = rig.nodes.get(1).stores.get(homeOf("c3"));
+        byte[] key = RowKeys.account("c3");
+        try (Watch watch = watch(0, homeOf("c3"))) {
+            while (count("scrubs") == 0) {
+                round(watch);
+            }
+            for (char step : steps.toCharArray()) {
+                byte[] before;
+                synchronized (rig.ledger) {
+                    before = requireNonNull(store.get(Table.ACCOUNTS, key));
+                }
+                submit(Character.toUpperCase(step) == 'P' ? payment("c3") : hold("c3"));
+                synchronized (rig.ledger) {
+                    if (Character.isLowerCase(step))
+                        List.of(store, follower).forEach(each -> each.put(Table.ACCOUNTS, key, before));
+                }
+            }
+            round(watch);
+            assertThat(brief(watch.allFindings()))
+                    .isEqualTo(steps.matches("[PH]+") ? List.of() : List.of("0 BALANCE account c3"));
+        }
+    }
+
+    @Test
+    void aBusyAccountIsNotedOnceInARound() {
+        Rig.Node node = rig.nodes.getFirst();
+        List<Integer> sizes = new ArrayList<>();
+        for (int payments : new int[]{1, 1, 50}) {
+            for (int i = 0; i < payments; i++)
+                submit(payment("c0"));
+            Site.Round ended = node.endRound(homeOf("c0"), new Encoder(0), 1 << 20).join();
+            ended.view().close();
+            sizes.add(requireNonNull(ended.notes()).rows().size());
+        }
+        assertThat(sizes.get(2)).isPositive().isEqualTo(sizes.get(1));
+    }
+
     @Test
     void theEndOfAnIntervalNamesTheAccountsOfAnEntryThatWasNotPostedAsItSays() {
         try (Watch watch = watch(0, homeOf("c3"))) {
@@ -369,8 +415,7 @@ class AuditTest {
             watch.shareNotes(16L * share, 16);
             round(watch);
             for (int i = 0; i < 200; i++) {
-                var opened = new AccountDefinition("n" + i, AccountKind.CUSTOMER, "USD", 1, 0);
-                rig.call(gateway -> gateway.createAccount(opened));
+                submit(hold("c0"));
             }
             Site.Round ended = node.endRound(shard, new Encoder(share), share / 4).join();
             ended.view().close();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIndexOutOfBoundsExceptio
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
@@ -122,6 +123,33 @@ class MemtableTest {
         assertThat(IntStream.range(0, memtable.keys()).filter(row -> memtable.locate(keyOf.apply(row)) == Entries.NONE))
                 .isEmpty();
         memtable.release();
+    }
+
+    @Example
+    void aPlaceCountsOnlyWhileItsOwnRowLiesThere() {
+        LsmStorage storage = new LsmStorage(1 << 20, Long.MAX_VALUE, new Random(1));
+        UndoLog undo = new UndoLog(storage.chunks);
+        Memtable table = new Memtable(storage.chunks, storage.sorters, undo, true, 0, _ -> {});
+        Memtable other = new Memtable(storage.chunks, storage.sorters, undo, true, 0, _ -> {});
+        Probe.Placing placing = Probe.Placing.of(Shape.ALL.getFirst(), storage.secret);
+        Probe first = new Probe(placing).set(new byte[]{1}, 0, 1);
+        Probe second = new Probe(placing).set(new byte[]{2}, 0, 1);
+        byte[] value = new byte[100];
+        table.put(first, value, 0, 1);
+        long place = table.placeOf(table.locate(first));
+        table.put(second, place, value, 0, 2);
+        other.put(first, place, value, 0, 3);
+        table.put(first, place, value, 0, 100);
+        table.put(first, place, value, 0, 4);
+        assertThat(List.of(lengthIn(table, first), lengthIn(table, second), lengthIn(other, first)))
+                .containsExactly(4, 2, 3);
+        assertThat(List.of(table.keys(), other.keys())).containsExactly(2, 1);
+    }
+
+    private static int lengthIn(Memtable table, Probe key) {
+        Row row = new Row();
+        assertThat(table.find(key, UndoLog.LATEST, row)).isTrue();
+        return row.valueLength;
     }
 
     @Example
