@@ -82,6 +82,7 @@ public final class Cases {
      * never have been listed in another order.
      */
     public void restate(Recorded payment, List<PaymentCase> before, List<PaymentCase> after) {
+        if (before.isEmpty() && after.isEmpty()) return;
         Set<PaymentCase> held = Set.copyOf(before);
         Set<PaymentCase> holding = Set.copyOf(after);
         for (PaymentCase matter : before) {

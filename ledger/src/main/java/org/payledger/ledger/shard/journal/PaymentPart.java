@@ -472,7 +472,10 @@ public sealed interface PaymentPart {
             case Dispute dispute -> {
                 boolean open = dispute.fact().type() == Fact.Type.DISPUTE_OPENED;
                 Deductions taken = Deductions.of(0, open ? 0 : dispute.net(), open ? dispute.net() : 0);
-                yield dispute.attempts().stream().map(attempt -> new Effect(attempt, taken, 0, 0, 0)).toList();
+                List<Effect> effects = new ArrayList<>();
+                for (int attempt : dispute.attempts())
+                    effects.add(new Effect(attempt, taken, 0, 0, 0));
+                yield effects;
             }
         };
     }

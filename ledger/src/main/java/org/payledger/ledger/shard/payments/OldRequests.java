@@ -27,7 +27,7 @@ import org.payledger.ledger.store.Store;
  */
 record OldRequests(Store store, PaymentRows rows, Cases cases) {
     static boolean mayBeIn(PaymentState state) {
-        return state.parts() > 0 && state.attempts().stream().anyMatch(PaymentDraft::cancels);
+        return state.parts() > 0 && PaymentDraft.anyCancels(state.attempts());
     }
 
     boolean isOld(Recorded payment) {

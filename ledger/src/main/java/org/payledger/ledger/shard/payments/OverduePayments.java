@@ -133,13 +133,14 @@ public final class OverduePayments {
     /** Takes note of news of a payment. Version 4 wrote no row for a debit that follows a failed charge, so a repeat does. */
     void follow(Recorded payment, Binding before, Binding after) {
         if (isSilent(before) && !isSilent(after)) heardOf(payment.position());
+        if (!isSlow(before) && !isSlow(after)) return;
         byte[] key = RowKeys.concat(SLOW, RowKeys.position(payment.position()));
         if (isSlow(after)) {
             if (isSlow(before) && !after.triesAgain()) return;
             slow.put(key, new Rows.Present());
             journal.keepHot(payment.position());
             closeTries(payment, endedCharges(payment));
-        } else if (isSlow(before)) {
+        } else {
             slow.delete(key);
             closeTries(payment, endedCharges(payment) + 1);
         }

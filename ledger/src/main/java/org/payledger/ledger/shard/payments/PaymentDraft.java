@@ -179,7 +179,7 @@ final class PaymentDraft {
 
     /** Adds what the change means for the money that failed charges have paid out. Call it before {@link #save}. */
     void notePayouts(PaymentState before, String currency) {
-        if (parts == 0 || attempts.stream().noneMatch(PaymentDraft::cancels)) return;
+        if (parts == 0 || !anyCancels(attempts)) return;
         // A charge that is new to the payment has no stored parts.
         boolean justEnded = attempt != NO_CHARGE && attempt < before.attempts().size()
                 && cancels(attempts.get(attempt)) && !cancels(before.attempts().get(attempt));
@@ -291,6 +291,13 @@ final class PaymentDraft {
         return Binding.hasEnded(attempt) && attempt.charge().trusted();
     }
 
+    static boolean anyCancels(List<Attempt> attempts) {
+        for (int i = 0; i < attempts.size(); i++) {
+            if (cancels(attempts.get(i))) return true;
+        }
+        return false;
+    }
+
     private void joinRefund(Fact fact, Alias given) {
         Alias alias = version7 ? labels.bear(fact.id(), given) : given;
         Refund known = refund(fact.id());
@@ -344,7 +351,7 @@ final class PaymentDraft {
     }
 
     private List<Integer> andThisAttempt(List<Integer> earlier) {
-        return joined(Stream.concat(earlier.stream(), Stream.of(attempt)));
+        return earlier.isEmpty() ? List.of(attempt) : joined(Stream.concat(earlier.stream(), Stream.of(attempt)));
     }
 
     /**

@@ -432,7 +432,7 @@ public final class Payments {
                 ? payment.mostWork()
                 : payment.leastWork()), payment.mostWork());
         List<Leg> legs = payment.terms.change(posted, after.totals());
-        List<Leg> pending = posted.equals(after.totals())
+        List<Leg> pending = payment.terms.processor() == null || posted.equals(after.totals())
                 ? List.of()
                 : Leg.difference(payment.terms.pending(after.totals()),
                         payment.terms.pending(posted));

@@ -211,7 +211,9 @@ public final class RowKeys {
     }
 
     public static byte[] concat(byte[] first, byte[] second) {
-        return ByteBuffer.allocate(first.length + second.length).put(first).put(second).array();
+        byte[] both = Arrays.copyOf(first, first.length + second.length);
+        System.arraycopy(second, 0, both, first.length, second.length);
+        return both;
     }
 
     public static boolean startsWith(byte[] key, byte[] prefix) {
