@@ -70,6 +70,8 @@ three windows of 15 s in one run of each, by the audit's own metric. The one-cor
 | A look-up for every note | 0.68-0.74 | 1.42-1.53 |
 | A look-up for an account's first and last note only (chosen) | 0.58-0.73 | 1.14-1.35 |
 
+[Cheaper account rows](account-rows.md) later replaced this with one note and one look-up for each account and round.
+
 ## Before the rebuild
 
 `tools/drills/audit.sh`, at 3a7d83d, ran the standard mix at 25,000 payments a second on three nodes with six shards, on a quiet 32-core machine, once at each size.
