@@ -59,3 +59,15 @@ years, on four shards. A record here is an account or a transaction, and the tim
 | 3 million | 5 million | 1 GB | 147,000 | 2.1 GB | 9.3 s |
 
 In a profile, the shards' threads took 68% of the samples, parsing 22%, and flushes and merges 6%.
+
+A tenth of the full size, 6 million accounts and 10 million transactions, ran three times on 32 cores, with 12 shards and a heap of 8 GB.
+**It missed the aim of 300,000 records a second.** The host was busy, and the cores waited 207 to 365 s for it in each run.
+
+| Run | Records a second | Peak memory |
+|---|---|---|
+| 1 | 184,000 after 13 million records, where the time limit ended it | |
+| 2 | 241,000 | 7.2 GB |
+| 3 | 268,000 | 7.7 GB |
+
+The limit of 105 s ended the other two runs after `finish` and before the first transfer, so the pause at this size is not known. The
+full size has not been run, and no run was large enough to reach the bound on memory.
