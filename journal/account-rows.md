@@ -64,6 +64,7 @@ The rest asks filters and memtables, whose answers hold only on the loop.
 | Idea | Outcome |
 |---|---|
 | One check of bounds for an entry's first 128 bytes, and one read of its header | Under 2% of applying in six pairs, where the profile had promised 4%. |
+| [Finding a row among the next named ones by its id alone](trials/account-rows/expected-rows.patch), with no slot, hash or second copy, and a cheaper hash for the book | Applying took 1,265-1,503 ns against 1,197-1,631 in six pairs, and about 6% less for each unit of naming. That is too little for a second way to look up a row. |
 | The JVM's default limits for inlining, or no AVX-512 | No change, in one run each. |
 
 Leaving out the write and the note altogether saved only 190 of 1,350 ns, which bounds any further work on that side.
