@@ -344,7 +344,8 @@ class AuditTest {
             while (count("scrubs") == 0) {
                 round(watch);
             }
-            for (char step : steps.toCharArray()) {
+            for (int i = 0; i < steps.length(); i++) {
+                char step = steps.charAt(i);
                 byte[] before;
                 synchronized (rig.ledger) {
                     before = requireNonNull(store.get(Table.ACCOUNTS, key));
