@@ -173,4 +173,7 @@ its test. Those that are still open say so.
 | [Catching up](catching-up.md) | Old log on disk, and copies that resume |
 | [Regions](regions.md) | One replica in each of three, led from the first that is up |
 | [Who may do what, and who did](access.md) | Scopes, actors, a log of administration, and chain heads |
+| [Sharing the cluster between API keys](fair-keys.md) | A key's batches give way while another writes |
+| [Leaving a processor that has become slow](slower-processors.md) | A second, quick measure beside the median of 15 s |
+| [Cheaper account rows](account-rows.md) | Rows change where they were found, and the audit notes each once a round |
 | [Moving in](moving-in.md) | The ledger is built offline, and the nodes start at the cut-over |
