@@ -16,3 +16,7 @@ Both windows followed a backlog from earlier faults, and the longest wait was 25
 Those three lost nothing that had to survive, but their forced quorums never ended. Each loses most nodes during a move of slots, has one shard obey an order that counted on
 the others' copies, and then loses a second node. A remaining copy later takes a move from the archive that the forced shard lacks, so every order is declined and only a restore
 is left. That is the wait which `WaitingOrderTest` pins, reached by a second loss. The judge excuses only the listed way to it, and was left as it is.
+
+At f5b558a6, 600 ordinary seeds from 94000000000 and 200 with regions from 94002000000 passed. Of 1,200 seeds of losses from 94001000000, **94001000424 failed:** the judge called the reason
+for declining an order false. A source had handed slots over to a forced shard, which was lost before a leader of it was seen to own them. An older copy of that shard was then declined for lacking
+their arrival. The reason looks true, since the judge counts an arrival only when a leader owns the slots, but that was not proved, and the judge was left as it is.

@@ -30,7 +30,8 @@ public final class TimeRoutes {
             Act act = Act.by(request.actor(), "cluster.advance_time", Times.format(Math.min(to, date)));
             // Time moves first, so that no write gets an old date once its shard has stopped waiting.
             return (body.has("clock") ? check(gateway, to, date, body) : completedFuture(false))
-                    .thenCompose(areRight -> gateway.log(act).thenCompose(_ -> gateway.advanceTime(Math.min(to, date)))
+                    .thenCompose(areRight -> logUnlessIdle(gateway, act, areRight, to)
+                            .thenCompose(_ -> gateway.advanceTime(Math.min(to, date)))
                             .thenCompose(
                                     time -> areRight
                                             ? confirm(gateway, body).thenApply(_ -> time)
@@ -41,6 +42,14 @@ public final class TimeRoutes {
                                 .field("clock", clock).endObject());
                     });
         });
+    }
+
+    /** A caller reads the nodes' clock by sending a past time, which changes nothing. */
+    private static CompletableFuture<Void> logUnlessIdle(Gateway gateway, Act act, boolean confirms, long to) {
+        return gateway.statuses()
+                .thenCompose(shards -> confirms || shards.stream().anyMatch(shard -> shard.clock() < to)
+                        ? gateway.log(act).thenAccept(_ -> {})
+                        : completedFuture(null));
     }
 
     private static CompletableFuture<Void> confirm(Gateway gateway, Fields body) {

@@ -93,6 +93,7 @@ class AccessTest {
             job = keyIn(cluster.run("keys", "create", "payout-job", "--role", "read-only", "--scope", "payouts"));
             expected.add(root + " api_key.create " + idOf(job));
             for (int node : cluster.nodes().nodes()) {
+                cluster.run("cluster", "can-stop", "--wait", String.valueOf(node));
                 String secret = keyIn(cluster.run("keys", "create", "checkout", "--role", "payments"));
                 expected.add(root + " api_key.create " + idOf(secret));
                 LedgerClient checkout = clientOf(cluster, secret);
@@ -107,7 +108,6 @@ class AccessTest {
                         .forEach(replay -> assertThat(actors).containsKey(replay.join().orThrow()));
                 assertOnlyPaysOut(clientOf(cluster, job), "payout-" + node);
                 cluster.nodes().start(node);
-                cluster.run("cluster", "wait");
             }
             String token = admin.post("/v1/cluster/tokens", Map.of(), "id").required("id").asString();
             for (int attempt = 0; attempt < 2; attempt++) {
@@ -143,10 +143,11 @@ class AccessTest {
 
             restored.run("keys", "enable", idOf(job));
             restored.run("cluster", "end-resending");
+            restored.run("cluster", "advance-time");
             assertThat(restored.run("keys", "list")).containsPattern(idOf(job) + " +read-only +payouts");
             assertOnlyPaysOut(clientOf(restored, job), "payout-after");
             assertThat(admin.adminLog(null).stream().skip(expected.size()).map(AdminLogEntry::action))
-                    .containsExactly("api_key.enable", "cluster.end_resending");
+                    .containsExactly("api_key.enable", "cluster.end_resending", "cluster.advance_time");
         }
     }
 
@@ -180,7 +181,8 @@ class AccessTest {
             assertThat(actorsOfPayments(admin)).isEqualTo(Map.of(paid, idOf(nodes.apiKey())));
             cluster.run("keys", "enable", idOf(job));
             cluster.run("cluster", "end-resending");
-            assertOnlyPaysOut(clientOf(cluster, job), "payout");
+            // A client believes a 403 only once two of its nodes have given it.
+            assertOnlyPaysOut(LedgerClient.builder(List.of(nodes.urls().get(2)), job).build(), "payout");
             String root = nodes.root().toString();
             assertThat(TestCluster.command("verify", "--dir", root, "--against", early.toString()).out())
                     .contains("Heads that match: 1.");
