@@ -1,9 +1,12 @@
 package org.payledger.storage.lsm;
 
 import java.io.IOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.payledger.storage.lsm.bytes.Bytes;
 import org.payledger.storage.lsm.bytes.Cursor;
+import org.payledger.storage.lsm.bytes.MergingCursor;
+import org.payledger.storage.lsm.memtable.CarriedUses;
 import org.payledger.storage.lsm.memtable.Changes;
 import org.payledger.storage.lsm.memtable.MemtableCursor;
 import org.payledger.storage.lsm.run.Segment;
@@ -24,12 +27,13 @@ final class Flush implements Job {
 
     private final Tree tree;
     private final Changes rows;
-    private final Cursor cursor;
+    private final long mark;
     private final long sum;
     private final Kind kind;
     private final long newestMicros;
     private final Runnable whenEnded;
     private @Nullable RunDraft draft;
+    private Cursor cursor = () -> null;
     private boolean oldest;
     private boolean isCopied;
 
@@ -41,14 +45,17 @@ final class Flush implements Job {
         this.kind = kind;
         this.newestMicros = newestMicros;
         this.whenEnded = whenEnded;
-        cursor = new MemtableCursor(rows, mark, Bytes.NONE, true);
+        this.mark = mark;
     }
 
     @Override
     public long step() throws IOException {
         if (draft == null) {
             oldest = kind == Kind.WHOLE || tree.peek().runs.length == 0;
-            draft = new RunDraft(tree, rows.count(), false, segment());
+            draft = new RunDraft(tree, rows.rows(), false, segment());
+            List<? extends Cursor> parts = CarriedUses.cursors(rows, Bytes.NONE,
+                    (some, from) -> List.of(new MemtableCursor(some, mark, from, true)));
+            cursor = parts.size() == 1 ? parts.getFirst() : new MergingCursor(parts);
         }
         isCopied = isCopied || !draft.copy(cursor, tree.shape.rowsPerStep(), oldest);
         try (var _ = tree.directory.readers.visit()) {

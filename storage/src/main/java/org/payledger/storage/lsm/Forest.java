@@ -25,6 +25,7 @@ import org.payledger.storage.ViewTakenBack;
 import org.payledger.storage.lsm.bytes.Bytes;
 import org.payledger.storage.lsm.bytes.Prefetch;
 import org.payledger.storage.lsm.bytes.Row;
+import org.payledger.storage.lsm.memtable.CarriedUses;
 import org.payledger.storage.lsm.memtable.Changes;
 import org.payledger.storage.lsm.memtable.KeyList;
 import org.payledger.storage.lsm.memtable.Memtable;
@@ -55,6 +56,8 @@ final class Forest {
     private static final int BACKLOG_SHARES = 3;
     /** Beyond this, flushes get the loop's priority. With only what a busy loop leaves, they would soon stop it for seconds. */
     private static final int HURRIED_SHARES = 2;
+    private static final int CLAIMS = Table.CLAIMS.ordinal();
+    private static final int USES = Table.KEY_USES.ordinal();
 
     final LsmView reader;
     final Integrity integrity;
@@ -168,6 +171,7 @@ final class Forest {
         StagedWrites waiting = staged[tree];
         Memtable memtable = active[tree];
         memtable.expect(term);
+        if (tree == USES && valueLength == 0 && carry(key, keyLength)) return;
         if (waiting == null || !waiting.offer(key, keyLength, value, valueOffset, valueLength)) {
             drain(tree);
             memtable.put(written[tree].point(key, 0, keyLength), place, value, valueOffset, valueLength);
@@ -176,6 +180,12 @@ final class Forest {
         if (memtable.resident || (weighedBytes[tree] ^ memtable.entries.bytes()) >>> 12 == 0) return;
         weighedBytes[tree] = memtable.entries.bytes();
         keepWithinBudget(tree);
+    }
+
+    private boolean carry(byte[] use, int length) {
+        if (!CarriedUses.followsClaim(active[CLAIMS], use, length)) return false;
+        drain(USES);
+        return CarriedUses.carry(active[USES], active[CLAIMS], trees[CLAIMS].placing, written[USES], use);
     }
 
     /** The reader, once it can see everything that was written to a table. */
@@ -280,7 +290,7 @@ final class Forest {
         undo.trim();
         tendResidents();
         for (int tree = 0; tree < trees.length; tree++)
-            trees[tree].countActive(active[tree].changed().size());
+            trees[tree].countActive(Changes.of(active[tree], active[tree].changed()).rows());
         storage.chunks.restock(workers);
         maxActiveBytes = storage.maxActiveBytes();
     }
@@ -318,6 +328,16 @@ final class Forest {
 
     /** Has everything that was written to a tree so far flushed. */
     private void freeze(int tree) {
+        if ((tree == CLAIMS || tree == USES) && active[USES].hasCarried()) {
+            // The claims' memory counts as waiting for a flush until their own, so that comes last.
+            freezeAlone(USES);
+            freezeAlone(CLAIMS);
+        } else {
+            freezeAlone(tree);
+        }
+    }
+
+    private void freezeAlone(int tree) {
         drain(tree);
         Memtable table = active[tree];
         if (!table.resident) {
@@ -349,7 +369,7 @@ final class Forest {
         long bytes = full.bytes();
         full.frozenBytes = bytes;
         backlog.frozen(bytes);
-        boolean cached = !full.resident && bytes <= storage.maxCacheBytes(trees[tree].shape);
+        boolean cached = !full.resident && !full.hasCarried() && bytes <= storage.maxCacheBytes(trees[tree].shape);
         trees[tree].freeze(changes);
         active[tree] = next;
         weighedBytes[tree] = 0;

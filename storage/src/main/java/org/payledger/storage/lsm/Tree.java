@@ -94,7 +94,7 @@ final class Tree {
     }
 
     synchronized void freeze(Changes changes) {
-        frozenRows += changes.count();
+        frozenRows += changes.rows();
         countActive(0);
         Layers old = layers;
         layers = old.under(changes);
