@@ -21,6 +21,7 @@ import org.payledger.storage.lsm.run.PageSums;
 import org.payledger.storage.lsm.run.Run;
 import org.payledger.storage.lsm.run.RunInfo;
 import org.payledger.storage.lsm.run.Shape;
+import org.payledger.storage.lsm.run.SharedFilter;
 import org.payledger.storage.lsm.work.Workers;
 
 /** The memory that a node's stores share. */
@@ -50,6 +51,7 @@ public final class LsmStorage implements Storage {
     private final long maxLastingBytes;
     private final RandomGenerator random;
     private final AtomicLong residentBytes = new AtomicLong();
+    private final AtomicLong sharedFilterBytes = new AtomicLong();
 
     public LsmStorage(long bufferBytes, long maxIndexBytes, RandomGenerator random) {
         this(bufferBytes, maxIndexBytes, Math.max(MemoryLimits.storeBytes() - bufferBytes / LEAST_BUFFER_SHARE,
@@ -96,8 +98,22 @@ public final class LsmStorage implements Storage {
 
     /** A fifth of a store's share. Its {@link Backlog} may take three more, and its caches the last. */
     long maxActiveBytes() {
-        long spare = Math.max(0, maxLastingBytes - indexes.heldBytes() - residentBytes.get());
-        return Math.min(bufferBytes, bufferBytes / LEAST_BUFFER_SHARE + spare) / 5 / Math.max(1, openStores.get());
+        return Math.min(bufferBytes, bufferBytes / LEAST_BUFFER_SHARE + unusedBytes()) / 5 / Math.max(1, openStores.get());
+    }
+
+    private long unusedBytes() {
+        return Math.max(0, maxLastingBytes - indexes.heldBytes() - residentBytes.get() - sharedFilterBytes.get());
+    }
+
+    /** Null unless it would take little of the memory that filters, indexes and resident tables leave. */
+    @Nullable
+    SharedFilter newSharedFilter(long keys) {
+        long room = Math.min(bufferBytes, unusedBytes()) / LEAST_BUFFER_SHARE - sharedFilterBytes.get();
+        return indexes.isShort() || SharedFilter.bytesFor(keys) > room ? null : new SharedFilter(keys, sharedFilterBytes);
+    }
+
+    long sharedFilterBytes() {
+        return sharedFilterBytes.get();
     }
 
     /**
