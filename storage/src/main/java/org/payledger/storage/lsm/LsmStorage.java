@@ -98,7 +98,8 @@ public final class LsmStorage implements Storage {
 
     /** A fifth of a store's share. Its {@link Backlog} may take three more, and its caches the last. */
     long maxActiveBytes() {
-        return Math.min(bufferBytes, bufferBytes / LEAST_BUFFER_SHARE + unusedBytes()) / 5 / Math.max(1, openStores.get());
+        return Math.min(bufferBytes, bufferBytes / LEAST_BUFFER_SHARE + unusedBytes()) / 5
+                / Math.max(1, openStores.get());
     }
 
     private long unusedBytes() {
@@ -109,7 +110,9 @@ public final class LsmStorage implements Storage {
     @Nullable
     SharedFilter newSharedFilter(long keys) {
         long room = Math.min(bufferBytes, unusedBytes()) / LEAST_BUFFER_SHARE - sharedFilterBytes.get();
-        return indexes.isShort() || SharedFilter.bytesFor(keys) > room ? null : new SharedFilter(keys, sharedFilterBytes);
+        return indexes.isShort() || SharedFilter.bytesFor(keys) > room
+                ? null
+                : new SharedFilter(keys, sharedFilterBytes);
     }
 
     long sharedFilterBytes() {

@@ -78,8 +78,10 @@ class SharedFilterTest {
             Keys keys = new Keys();
             IntStream.of(numbers).forEach(number -> keys.add(key(number), 0, Long.BYTES));
             store.prefetch(Table.CLAIMS, keys);
-            assertThat(IntStream.range(0, numbers.length).filter(at -> numbers[at] >= 0 && keys.isAbsent(at))).isEmpty();
-            assertThat(IntStream.of(numbers).filter(number -> (store.get(Table.CLAIMS, key(number)) == null) == (number >= 0)))
+            assertThat(IntStream.range(0, numbers.length).filter(at -> numbers[at] >= 0 && keys.isAbsent(at)))
+                    .isEmpty();
+            assertThat(IntStream.of(numbers)
+                    .filter(number -> (store.get(Table.CLAIMS, key(number)) == null) == (number >= 0)))
                     .isEmpty();
         }
     }
