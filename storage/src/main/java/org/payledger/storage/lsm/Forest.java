@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
@@ -39,6 +40,7 @@ import org.payledger.storage.lsm.run.Retention;
 import org.payledger.storage.lsm.run.Run;
 import org.payledger.storage.lsm.run.Segment;
 import org.payledger.storage.lsm.run.Shape;
+import org.payledger.storage.lsm.run.SharedFilter;
 import org.payledger.storage.lsm.summary.SummaryFile;
 import org.payledger.storage.lsm.work.Job;
 import org.payledger.storage.lsm.work.Upkeep;
@@ -527,7 +529,8 @@ final class Forest {
                 runs.stream().mapToLong(run -> run.info.fileBytes()).sum()
                         + summaries.stream().mapToLong(file -> file.fileBytes).sum(),
                 held.getOrDefault(true, 0L), held.getOrDefault(false, 0L), residentBytes,
-                activeBytes + backlog.frozenBytes() + undo.bytes());
+                activeBytes + backlog.frozenBytes() + undo.bytes()
+ + runs.stream().map(Run::shared).filter(Objects::nonNull).distinct().mapToLong(SharedFilter::bytes).sum());
     }
 
     /** Abandons all background work. */

@@ -98,15 +98,16 @@ public final class LsmStorage implements Storage {
 
     /** A fifth of a store's share. Its {@link Backlog} may take three more, and its caches the last. */
     long maxActiveBytes() {
-        return Math.min(bufferBytes, bufferBytes / LEAST_BUFFER_SHARE + unusedBytes()) / 5
-                / Math.max(1, openStores.get());
+        long budget = Math.min(bufferBytes, bufferBytes / LEAST_BUFFER_SHARE + unusedBytes());
+        // The budget may have shrunk since those filters were made, and they go only with their runs.
+        return Math.max(budget / 2, budget - sharedFilterBytes.get()) / 5 / Math.max(1, openStores.get());
     }
 
     private long unusedBytes() {
-        return Math.max(0, maxLastingBytes - indexes.heldBytes() - residentBytes.get() - sharedFilterBytes.get());
+        return Math.max(0, maxLastingBytes - indexes.heldBytes() - residentBytes.get());
     }
 
-    /** Null unless it would take little of the memory that filters, indexes and resident tables leave. */
+    /** Null unless all such filters would take little of the buffers' memory, and the runs' own filters have room. */
     @Nullable
     SharedFilter newSharedFilter(long keys) {
         long room = Math.min(bufferBytes, unusedBytes()) / LEAST_BUFFER_SHARE - sharedFilterBytes.get();

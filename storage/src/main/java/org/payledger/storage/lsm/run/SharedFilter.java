@@ -40,6 +40,10 @@ public final class SharedFilter extends Counted {
         return (keys * BITS_PER_KEY / Long.SIZE + 1) * Long.BYTES;
     }
 
+    public long bytes() {
+        return bits.byteSize();
+    }
+
     public boolean hasRoomFor(long keys) {
         return keys <= room;
     }
