@@ -530,7 +530,8 @@ final class Forest {
                         + summaries.stream().mapToLong(file -> file.fileBytes).sum(),
                 held.getOrDefault(true, 0L), held.getOrDefault(false, 0L), residentBytes,
                 activeBytes + backlog.frozenBytes() + undo.bytes()
- + runs.stream().map(Run::shared).filter(Objects::nonNull).distinct().mapToLong(SharedFilter::bytes).sum());
+                        + runs.stream().map(Run::shared).filter(Objects::nonNull).distinct()
+                                .mapToLong(SharedFilter::bytes).sum());
     }
 
     /** Abandons all background work. */

@@ -11,6 +11,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.payledger.ledger.store.RowHash;
+import org.payledger.ledger.store.Slice;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
 import org.payledger.storage.Model;
@@ -75,7 +76,8 @@ class CarriedUsesTest {
         SimulatedStore node = new SimulatedStore(1, 1 << 24);
         try (LsmStore store = node.open("store")) {
             Model.write(store, Table.CLAIMS, claimOf(1), Bytes.NONE);
-            store.write(Table.KEY_USES, useOf(1), 12, Bytes.NONE, 0, 0, RowHash.of(useOf(2), 0, 12, Bytes.NONE, 0, 0));
+            store.write(Table.KEY_USES, useOf(1), 12, Bytes.NONE, 0, 0, RowHash.of(useOf(2), 0, 12, Bytes.NONE, 0, 0),
+                    Slice.NOWHERE);
             node.await(store.export(node.path("at")));
             assertThat(store.integrity().faults()).isOne();
         }

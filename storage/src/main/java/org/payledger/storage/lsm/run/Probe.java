@@ -29,7 +29,7 @@ public final class Probe {
 
         public int tagOfHead(byte[] bytes, int offset) {
             long rest = Bytes.getWord(bytes, offset + HEAD_BYTES - Long.BYTES);
-            return (int) ((Hashes.mix(Bytes.getWord(bytes, offset)) + rest) * secret >>> Integer.SIZE);
+            return (int) (((Hashes.mix(Bytes.getWord(bytes, offset)) + rest) * secret) >>> Integer.SIZE);
         }
     }
 
