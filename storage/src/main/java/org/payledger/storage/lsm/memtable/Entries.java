@@ -252,27 +252,6 @@ public final class Entries {
         Memory.prefetch(scratch, count);
     }
 
-    /**
-     * Loads what the {@link UndoLog} has of some entries, as far back as a mark, one step of all their chains at a time. A flush
-     * that runs late would otherwise wait for memory at each step.
-     */
-    void prefetchUndone(int[] addresses, int from, int to, long mark, long[] scratch) {
-        int count = to - from;
-        for (int i = 0; i < count; i++)
-            scratch[i] = place(addresses[from + i]);
-        while (count > 0) {
-            int left = 0;
-            for (int i = 0; i < count; i++) {
-                long header = Memory.getLong(scratch[i]);
-                VarHandle.acquireFence();
-                if ((header & (FIRST | MOVED)) == 0 && header >>> STAMP_SHIFT >= mark)
-                    scratch[left++] = undo.addressOf(header >>> STAMP_SHIFT);
-            }
-            count = left;
-            Memory.prefetch(scratch, count);
-        }
-    }
-
     int keyLength(int address) {
         return keyLength(Memory.getLong(place(address)));
     }

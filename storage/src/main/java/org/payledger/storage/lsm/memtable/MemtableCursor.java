@@ -95,7 +95,6 @@ public final class MemtableCursor implements Cursor {
     private void prefetch() {
         loaded = Math.min(index + Prefetch.ROWS, window.length);
         entries.prefetch(window, index, loaded, places);
-        if (mark != UndoLog.LATEST) entries.prefetchUndone(window, index, loaded, mark, places);
     }
 
     private void widen() {

@@ -2,17 +2,12 @@ package org.payledger.storage.lsm.run;
 
 import java.util.OptionalLong;
 import org.payledger.storage.lsm.bytes.Bytes;
-import org.payledger.storage.lsm.bytes.Prefetch;
 
 /** Reads a new run back from its file, and adds up the rows that a look-up would find. For one thread at a time. */
 public final class RunSum {
     private final Run run;
     private final RunCursor row;
     private final boolean asksFilter;
-    /** The rows that the filter has yet to be asked about, so that they wait for memory together. */
-    private final Prefetch window = new Prefetch();
-    private final long[] terms = new long[Prefetch.ROWS];
-    private int waiting;
     private int block = -1;
     private long sum;
 
@@ -27,32 +22,11 @@ public final class RunSum {
     public OptionalLong advance(int count) {
         boolean hasFilter = asksFilter && run.hasFilterInMemory();
         for (int left = count; left > 0; left--) {
-            if (row.next() == null) {
-                askFilter();
-                return OptionalLong.of(sum);
-            }
-            if (!isIndexed()) continue;
-            if (hasFilter) queue();
-            else
+            if (row.next() == null) return OptionalLong.of(sum);
+            if (isIndexed() && (!hasFilter || run.mayHold(row.prefix(), Bytes.hash(row.key, 0, row.keyLength))))
                 sum += row.term();
         }
-        askFilter();
         return OptionalLong.empty();
-    }
-
-    private void queue() {
-        window.prefixes[waiting] = row.prefix();
-        window.hashes[waiting] = Bytes.hash(row.key, 0, row.keyLength);
-        terms[waiting++] = row.term();
-        if (waiting == terms.length) askFilter();
-    }
-
-    private void askFilter() {
-        if (waiting == 0) return;
-        for (long held = run.mayHold(window.prefixes, window.hashes, waiting, window.places); held != 0; held &= held
-                - 1)
-            sum += terms[Long.numberOfTrailingZeros(held)];
-        waiting = 0;
     }
 
     /** The index leads to all of a block's rows if it does to the first and the last. */
