@@ -32,6 +32,9 @@ public interface Integrity {
 
     boolean isProved();
 
+    /** Whether a table that stays in memory has been found to differ from its sum. Its files may be right, so only a reopening ends that. */
+    boolean hasWrongMemory();
+
     /** Says that every row has been found right, by a check that began when there had been so many faults. */
     void prove(long faults);
 

@@ -7,6 +7,7 @@ import org.payledger.ledger.store.Integrity;
 final class FaultCount implements Integrity {
     private final AtomicLong faults = new AtomicLong();
     private final AtomicLong provedAt;
+    private volatile boolean hasWrongMemory;
 
     FaultCount(boolean isProved) {
         provedAt = new AtomicLong(isProved ? 0 : -1);
@@ -20,6 +21,17 @@ final class FaultCount implements Integrity {
     @Override
     public boolean isProved() {
         return provedAt.get() == faults.get();
+    }
+
+    @Override
+    public boolean hasWrongMemory() {
+        return hasWrongMemory;
+    }
+
+    /** Counts a fault in a resident memtable. */
+    void doubtMemory() {
+        hasWrongMemory = true;
+        doubt();
     }
 
     @Override

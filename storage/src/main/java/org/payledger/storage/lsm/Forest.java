@@ -15,7 +15,6 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.store.Integrity;
 import org.payledger.ledger.store.Slice;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
@@ -62,7 +61,7 @@ final class Forest {
     private static final int USES = Table.KEY_USES.ordinal();
 
     final LsmView reader;
-    final Integrity integrity;
+    final FaultCount integrity;
     private final Path home;
     private final LsmStorage storage;
     private final Workers workers;

@@ -11,7 +11,6 @@ import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.store.Integrity;
 import org.payledger.storage.DamagedStore;
 import org.payledger.storage.lsm.bytes.Bytes;
 import org.payledger.storage.lsm.memtable.Changes;
@@ -44,7 +43,7 @@ final class Tree {
     final Probe.Placing placing;
     final StoreDirectory directory;
     final LsmStorage storage;
-    final Integrity integrity;
+    final FaultCount integrity;
     /** Whether its active memtable is. */
     volatile boolean resident;
 
@@ -65,7 +64,7 @@ final class Tree {
 
     /** @param summaries all that were found for it. Those that it has no use for are deleted. */
     Tree(Shape shape, LsmStorage storage, List<Run> runs, List<SummaryFile> summaries, StoreDirectory directory,
-            Workers workers, Upkeep upkeep, Integrity integrity) {
+            Workers workers, Upkeep upkeep, FaultCount integrity) {
         this.integrity = integrity;
         this.shape = shape;
         this.storage = storage;

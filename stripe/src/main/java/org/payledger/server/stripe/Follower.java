@@ -57,6 +57,7 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
             agrees &= lookUp(file, naming, sighting);
             if (opened.mayHaveGoneBack() && (file.hasUnsentRelease() || !file.labels.astray().isEmpty()))
                 new Recollection(ledger, naming, file).recallSent();
+            naming.dateOldMove(event);
             boolean moving = file.moves.target() != null;
             List<Notice> notices = moving ? List.of() : file.send(version7);
             // Of two nodes that have asked Stripe at once, the second to save must ask again.

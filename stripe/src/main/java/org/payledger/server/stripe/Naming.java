@@ -155,6 +155,12 @@ final class Naming {
         file.vouched |= !target.byKey() && !file.payment.isEmpty();
     }
 
+    /** Call it before the file is saved. Without a generation, a slow node's repeat of an old move would count as later than a new one. */
+    void dateOldMove(Envelope event) {
+        if (file.moves.generation() == null && hasGenerations() && file.moves.isUnfinishedAt(event))
+            file.moves = file.moves.towards(null, now());
+    }
+
     /**
      * Lists a move, and fails the charge under the key that it has left, since what waits there would confirm a second payment.
      * That is final, so call it only once the file is saved. From version 8 it only repeats the departure, unless a forced

@@ -18,6 +18,7 @@ import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.shard.state.RuleVersion;
 
 /**
  * A charge's label leaves an unpaid key while a second node has one of its events in hand. That node is paused before
@@ -154,6 +155,32 @@ class StripeMovesTest extends StripeScript {
             race.pay(race.second);
             assertThat(race.states()).as(race.first).containsExactly("pending 500", "succeeded 500");
         });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRepeatOfAnEditFromBeforeVersion8UndoesNoLaterMove(boolean hadReturned)
+            throws IOException, InterruptedException {
+        boolean paused = true;
+        for (int calls = 0; paused; calls++) {
+            restart(true, false, RuleVersion.V0_7);
+            rig.ledger.announce(RuleVersion.V0_7.number());
+            var race = new Race(calls);
+            List<Event> old = race.label(race.second);
+            rig.send(old);
+            if (hadReturned) rig.send(old = race.label(race.first));
+            rig.finalizeUpgrade();
+            List<Event> edit = race.label(hadReturned ? race.second : race.first);
+            paused = rig.sendPausing(old.getFirst(), calls, () -> {
+                rig.send(edit);
+                rig.ledger.skip(Duration.ofSeconds(1));
+                rig.background.call(gateway -> gateway.tick(0)).join();
+            });
+            race.pay(race.first);
+            race.pay(race.second);
+            assertThat(hadReturned ? race.states().reversed() : race.states()).as(race.first)
+                    .containsExactly("succeeded 500", "pending 500");
+        }
     }
 
     /** As after a forced quorum of the first key's shard, the file has moved and that key knows nothing of it. */

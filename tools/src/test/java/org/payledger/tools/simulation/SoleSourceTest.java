@@ -103,6 +103,33 @@ final class SoleSourceTest extends DivergenceScript {
         assertRefusesOnlyTheTransfer();
     }
 
+    /** The full check reads an unchanged row from its file, so only the check of memory sees that the resident one differs. */
+    @Test
+    void aFaultInMemoryThatNoFileSharesHasTheStoreOpenedAgain() {
+        copyFromTheLeader((leader + 1) % 3);
+        var faulty = host(leader).locally((_, store) -> store.integrity());
+        alterBob(row -> row);
+        cluster.machine((leader + 2) % 3).kill();
+        assertThat(balanceOfBob()).isEqualTo(500);
+        assertThat(faulty.join().isProved()).isFalse();
+        cluster.demand("a proof of the reopened store", () -> host(leader).isProved());
+    }
+
+    @Test
+    void aSecondSpellAsSoleSourceChecksTheMemoryAgain() {
+        int third = (leader + 2) % 3;
+        copyFromTheLeader((leader + 1) % 3);
+        cluster.machine(third).kill();
+        balanceOfBob();
+        cluster.start(third);
+        cluster.demand("a cluster that is well", cluster::isWell);
+        balanceOfBob();
+        cluster.scheduler.runFor(Duration.ofSeconds(15));
+        List.of(leader, (leader + 1) % 3).forEach(this::forget);
+        cluster.machine(third).kill();
+        assertRefusesOnlyTheTransfer();
+    }
+
     @Test
     void aCheckpointWithAWrongRowProvesNothingAfterARestart() {
         forget(leader);

@@ -39,6 +39,8 @@ final class FullCheck {
     final CompletableFuture<Boolean> over = new CompletableFuture<>();
     /** Whether something has waited for it. It then takes no rests. */
     boolean isHurried;
+    /** Whether the files are right though the memory is not. It then never ends. */
+    boolean missedAFault;
 
     private final int shard;
     private final Loop loop;
@@ -126,6 +128,8 @@ final class FullCheck {
     }
 
     private void end() {
+        missedAFault = found.isEmpty() && integrity.hasWrongMemory();
+        if (missedAFault) return;
         endedNanos = loop.nanoTime();
         if (found.isEmpty()) {
             integrity.prove(faults);

@@ -36,6 +36,13 @@ public final class Proof implements ReplyVerifier.Fallback, FullCheck.Owner {
         boolean advance(StoreReader view);
     }
 
+    /** A fault of the machine, and not of the code. */
+    private static final class WrongMemoryException extends RuntimeException {
+        WrongMemoryException() {
+            super("a row has changed in memory");
+        }
+    }
+
     /** Who has stood beside the replica for its latest answer. */
     private enum Company {
         CONFIRMS, ANOTHER_RELEASE, NONE
@@ -46,6 +53,7 @@ public final class Proof implements ReplyVerifier.Fallback, FullCheck.Owner {
     private static final long PATIENCE_NANOS = SECONDS.toNanos(1);
     /** A follower that comes and goes must not have the rows checked without end. */
     private static final long FRESH_NANOS = MINUTES.toNanos(10);
+    private static final long MEMORY_FRESH_NANOS = SECONDS.toNanos(10);
 
     private final int shard;
     private final Loop loop;
@@ -104,6 +112,11 @@ public final class Proof implements ReplyVerifier.Fallback, FullCheck.Owner {
         latest = null;
         if (fullCheck != null) fullCheck.cancel();
         fullCheck = null;
+    }
+
+    /** Call it before each entry. The exception halts the replica, which then loads its rows from its files or its peers. */
+    public void requireSoundMemory() {
+        if (fullCheck != null && fullCheck.missedAFault) throw new WrongMemoryException();
     }
 
     /** Sees to it that the store has a proof, and that its last checkpoint says so only if it has. Call it after each entry. */
@@ -241,7 +254,7 @@ public final class Proof implements ReplyVerifier.Fallback, FullCheck.Owner {
         private long faults;
 
         boolean isOfUse() {
-            return !hasFailed && (!over.isDone() || loop.nanoTime() - endedNanos < FRESH_NANOS);
+            return !hasFailed && (!over.isDone() || loop.nanoTime() - endedNanos < MEMORY_FRESH_NANOS);
         }
 
         boolean isOverBefore(long presentFaults) {

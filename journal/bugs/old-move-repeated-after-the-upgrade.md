@@ -1,0 +1,6 @@
+# A repeat of a label's edit from before version 8 undid a later move
+
+A tester, a model, moved a Stripe charge's label under 0.7.0, upgraded, and then raced a new edit with a duplicate of the old one. One charge confirmed two payments in 9 of 32 tries,
+and with another history none in 6 of 48. The old file had no generation, so the duplicate dated its notice by the present time, which could be later than the new move's.
+
+Such a file now gets a generation, by its compare-and-set, before any notice of its old move is repeated (`StripeMovesTest.aRepeatOfAnEditFromBeforeVersion8UndoesNoLaterMove`).
