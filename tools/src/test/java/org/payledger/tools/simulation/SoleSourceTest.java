@@ -110,9 +110,11 @@ final class SoleSourceTest extends DivergenceScript {
         var faulty = host(leader).locally((_, store) -> store.integrity());
         alterBob(row -> row);
         cluster.machine((leader + 2) % 3).kill();
-        assertThat(balanceOfBob()).isEqualTo(500);
+        start(gateway -> gateway.account("bob"));
+        cluster.scheduler.runFor(Duration.ofSeconds(8));
         assertThat(faulty.join().isProved()).isFalse();
-        cluster.demand("a proof of the reopened store", () -> host(leader).isProved());
+        assertThat(balanceOfBob()).isEqualTo(500);
+        assertThat(host(leader).isProved()).isTrue();
     }
 
     @Test
