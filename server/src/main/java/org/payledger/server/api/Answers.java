@@ -52,7 +52,11 @@ abstract class Answers extends CompletableFuture<Response> {
             silences = Stream.concat(silences.stream(), Stream.of(met)).toList();
     }
 
-    /** An echo that needs such a shard is refused too, since it would hold up those behind it for as long again. */
+    final boolean hasMetSilence() {
+        return !silences.isEmpty();
+    }
+
+    /** A later item that needs such a shard is refused too, since it would hold up those behind it for as long again. */
     final void requireNoSilence(IntSupplier shard) {
         for (Unavailable silence : silences) {
             if (silence.isSilenceOf(shard.getAsInt())) throw silence;

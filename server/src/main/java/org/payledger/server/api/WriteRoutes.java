@@ -2,6 +2,8 @@ package org.payledger.server.api;
 
 import java.util.List;
 import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.gateway.calls.Calls;
+import org.payledger.ledger.gateway.orders.KeyedRequests;
 import org.payledger.ledger.gateway.orders.Receipt;
 import org.payledger.ledger.gateway.orders.Submitter;
 import org.payledger.ledger.model.AccountDefinition;
@@ -12,6 +14,7 @@ import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
+import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.server.http.Fields;
 import org.payledger.server.http.Json;
@@ -94,11 +97,12 @@ final class WriteRoutes {
         AccountDefinition definition = Orders.definition(body);
         WriteRights.check(answers.request, definition);
         gateway.requireSwitchedOn(AccountDefinition.class, definition);
-        Precedents.create(gateway, definition, Actor.of(answers.request.actor()))
-                .whenComplete((outcome, failure) -> answers.set(item,
-                        failure != null
-                                ? Answer.of(failure)
-                                : Answer.of(outcome, created -> document(created, answers))));
+        answers.requireNoSilence(() -> gateway.calls.shardOf(SlotMap.slotOf(definition.id())));
+        Precedents.create(gateway, definition, Actor.of(answers.request.actor())).whenComplete((outcome, failure) -> {
+            if (failure != null) answers.noteFailure(failure);
+            answers.set(item,
+                    failure != null ? Answer.of(failure) : Answer.of(outcome, created -> document(created, answers)));
+        });
     }
 
     private static Json.Body document(AccountDefinition created, Answers answers) {
@@ -118,16 +122,27 @@ final class WriteRoutes {
                 kind == Orders.PAYMENT || kind == Orders.CAPTURE ? traffic : null);
         TransactionId subject = order.subject();
         if (subject == null) {
+            requireNoSilence(answers, key, order);
             submit(gateway, key, order, attempt);
             return;
         }
         List<Order> forms = ForeignIds.formsOf(order, kind.subjectOf(body, id), kind.subjectOf(body, spelt));
         // Whatever names an earlier transaction may bring its metadata or its entries back.
         answers.startEcho(item, () -> {
-            answers.requireNoSilence(subject::shard);
-            answers.requireNoSilence(() -> gateway.calls.shardOf(KeyHash.of(Hashes.sha256(), key.text()).slot()));
+            requireNoSilence(answers, key, order);
             submitAny(gateway, key, forms, attempt);
         });
+    }
+
+    /** An order needs its key's shard, and that of its subject or its payer. */
+    private static void requireNoSilence(Answers answers, IdempotencyKey key, Order order) {
+        if (!answers.hasMetSilence()) return;
+        Calls calls = answers.request.gateway().calls;
+        answers.requireNoSilence(() -> calls.shardOf(KeyHash.of(Hashes.sha256(), key.text()).slot()));
+        TransactionId subject = order.subject();
+        if (subject != null) answers.requireNoSilence(subject::shard);
+        String payer = KeyedRequests.payerOf(order);
+        if (payer != null) answers.requireNoSilence(() -> calls.shardOf(SlotMap.slotOf(payer)));
     }
 
     /** Goes on to the next form of an order for as long as the key turns out to be bound to another. */

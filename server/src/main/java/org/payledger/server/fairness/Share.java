@@ -3,6 +3,7 @@ package org.payledger.server.fairness;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
 /**
@@ -15,6 +16,7 @@ public final class Share {
     private final Usage.OfKey usage;
     private final LongSupplier nanos;
     private final Executor loop;
+    private final LongConsumer onParked;
     private final Pace pace = new Pace();
     /** The batches that have started and wait for places. The oldest gets all that it needs first. */
     private final Deque<Runnable> waiting = new ArrayDeque<>();
@@ -23,15 +25,20 @@ public final class Share {
     private int places;
     private int requests;
     private long cost;
+    private long parkedCost;
     private boolean resumeDue;
     private boolean resuming;
     private boolean used = true;
 
-    /** @param loop runs a task after the work at hand, and then looks again at the requests in line */
-    Share(Usage.OfKey usage, LongSupplier nanos, Executor loop) {
+    /**
+     * @param loop runs a task after the work at hand, and then looks again at the requests in line
+     * @param onParked is told each change of its <b>parked</b> cost, which is all of its cost while a batch waits for a place
+     */
+    Share(Usage.OfKey usage, LongSupplier nanos, Executor loop, LongConsumer onParked) {
         this.usage = usage;
         this.nanos = nanos;
         this.loop = loop;
+        this.onParked = onParked;
     }
 
     void limitTo(int maxInFlight) {
@@ -50,6 +57,7 @@ public final class Share {
 
     public void charge(int more) {
         cost += more;
+        reportParked();
     }
 
     public void requestStarted(boolean isBatch) {
@@ -62,7 +70,7 @@ public final class Share {
 
     public void requestFinished(boolean isBatch, int requestCost) {
         requests--;
-        cost -= requestCost;
+        charge(-requestCost);
         if (!isBatch) leave();
     }
 
@@ -95,6 +103,7 @@ public final class Share {
         if (resuming) waiting.addFirst(batch);
         else
             waiting.addLast(batch);
+        reportParked();
     }
 
     /** Whether nothing has happened since this was last asked. */
@@ -102,6 +111,13 @@ public final class Share {
         boolean idle = !used && requests == 0;
         used = false;
         return idle;
+    }
+
+    private void reportParked() {
+        long change = (waiting.isEmpty() ? 0 : cost) - parkedCost;
+        if (change == 0) return;
+        parkedCost += change;
+        onParked.accept(change);
     }
 
     private void keepTime() {
@@ -127,6 +143,7 @@ public final class Share {
                 waiting.remove().run();
         } finally {
             resuming = false;
+            reportParked();
         }
     }
 }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Room is counted in bytes of {@link Exchange#cost}. It is a fixed amount or, for writes, what the lane has finished
  * in the last 300 ms if that is more, so that a slow disk or a distant peer does not starve it. Callers take turns,
- * and one that has next to nothing under way needs no room.
+ * and one that has next to nothing under way needs no room. What is {@linkplain #park parked} takes none.
  *
  * <p>A caller floods the lane once its line has stayed long for 750 ms of the lane's work, or has many requests within a
  * second of a refusal. Its newest requests then go first, since their senders are surely still there. A burst or a
@@ -74,6 +74,10 @@ final class Admission {
     /** A caller's turn ends once it has started this cost, on one connection or on many. */
     static final int TURN_BYTES = 64 << 10;
 
+    /** The cost of the largest batch, with as much again as a stream's call for its head and its echoes. */
+    private static final long LARGEST_BYTES = (long) Exchange.BODY_WEIGHT
+            * (Limits.LARGE_BODY_BYTES + Limits.CALL_BYTES);
+
     private final Lane lane;
     private final long leastRoom;
     private final long mostRoom;
@@ -82,6 +86,7 @@ final class Admission {
     /** The same lines, in the order of their turns. */
     private final ArrayDeque<Line> turns = new ArrayDeque<>();
     private long underWay;
+    private long parked;
     private long matchedRoom;
     private long startedInTurn;
     private long sliceNanos;
@@ -151,7 +156,16 @@ final class Admission {
     }
 
     boolean hasRoom() {
-        return (pacedBytesPerSecond == 0 || nowNanos >= restedNanos) && underWay < Math.max(room(), matchedRoom);
+        long taken = underWay - Math.min(parked, Math.max(mostRoom, LARGEST_BYTES));
+        return (pacedBytesPerSecond == 0 || nowNanos >= restedNanos) && taken < Math.max(room(), matchedRoom);
+    }
+
+    /**
+     * Counts a change in how much of what is under way waits for its own API key's limit or pace. That asks little of the shards,
+     * and may last for minutes. It still takes memory, so only a bounded amount is let off.
+     */
+    void park(long change) {
+        parked += change;
     }
 
     boolean mayStart(Waiter waiter) {

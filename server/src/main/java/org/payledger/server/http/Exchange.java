@@ -24,7 +24,7 @@ final class Exchange implements Request, Admission.Waiter, BiConsumer<Response, 
     /** The work and memory that any request takes, whatever its size. */
     private static final int OVERHEAD_BYTES = 768;
     /** A body is held, parsed and sent on, and its answer repeats it. */
-    private static final int BODY_WEIGHT = 4;
+    static final int BODY_WEIGHT = 4;
     /** Up to this size a body's array grows faster, so that most batches are copied only once. */
     private static final int USUAL_BATCH_BYTES = 256 << 10;
     private static final byte[] EMPTY = {};
@@ -141,7 +141,7 @@ final class Exchange implements Request, Admission.Waiter, BiConsumer<Response, 
     @Override
     public void expectRecords(int count) {
         cost += count * RECORD_BYTES;
-        if (share != null) share.charge(count * RECORD_BYTES);
+        chargeShare(count * RECORD_BYTES);
         connection.charge(this, count * RECORD_BYTES);
     }
 
@@ -220,6 +220,10 @@ final class Exchange implements Request, Admission.Waiter, BiConsumer<Response, 
         if (share == null) return;
         share.requestStarted(isBatch());
         share.charge(cost);
+    }
+
+    void chargeShare(int more) {
+        if (share != null) share.charge(more);
     }
 
     void leaveShare() {

@@ -60,7 +60,7 @@ final class Loop {
         shares = new Shares(usage, System::nanoTime, task -> eventLoop.execute(() -> {
             task.run();
             wake();
-        }));
+        }), change -> admission(Lane.WRITES).park(change));
         occupancy = new Occupancy(memoryBytes);
         lanes = Arrays.stream(LANES)
                 .map(lane -> new Admission(lane, roomBytes, memoryBytes / 4, this::readClock))

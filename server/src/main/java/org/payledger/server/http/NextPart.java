@@ -19,6 +19,7 @@ record NextPart(Exchange exchange, Response.Rest rest) implements Admission.Wait
     @Override
     public void start() {
         lane().started(Response.PART_BYTES);
+        exchange.chargeShare(Response.PART_BYTES);
         confirmKey().thenCompose(_ -> rest.next().get()).whenCompleteAsync(this::finish, exchange.eventLoop());
     }
 
@@ -38,6 +39,7 @@ record NextPart(Exchange exchange, Response.Rest rest) implements Admission.Wait
     private void finish(@Nullable Response part, @Nullable Throwable failure) {
         int bytes = exchange.connection.goOn(exchange,
                 part != null ? part : Problem.of(requireNonNull(failure)).response());
+        exchange.chargeShare(-Response.PART_BYTES);
         lane().finished(Response.PART_BYTES, bytes, failure == null);
         exchange.connection.loop.wake();
     }

@@ -114,6 +114,35 @@ class MaxInFlightTest {
         assertThat(node.balance("c")).isEqualTo(988);
     }
 
+    /** Either batch is larger than the lane's least room. */
+    @Test
+    @Timeout(60)
+    void aBatchThatWaitsForPlacesLeavesTheRoomToOtherKeys() throws InterruptedException {
+        String secret = create("1").text("secret");
+        var held = new CompletableFuture<Boolean>();
+        gate = held;
+        startingFrames.set(0);
+        try (Wire wire = new Wire(node.server().address())) {
+            byte[] limited = json(batch(MaxInFlightTest::largePayment)).getBytes(StandardCharsets.UTF_8);
+            wire.send(Wire.request("POST", "/v1/batch", limited, bearer(secret)));
+            while (startingFrames.get() == 0)
+                Thread.sleep(10);
+            gate = CompletableFuture.completedFuture(true);
+            Answer others = node.post("/v1/batch", batch(item -> largePayment(ITEMS + item)));
+            held.complete(true);
+            assertThat(others.status()).isEqualTo(200);
+            assertThat(wire.read().status()).isEqualTo(200);
+        }
+        assertThat(node.balance("c")).isEqualTo(1000 - 2 * ITEMS);
+    }
+
+    private static String largePayment(int item) {
+        String metadata = IntStream.range(0, 10).mapToObj(field -> "'f" + field + "':'" + "x".repeat(500) + "'")
+                .collect(Collectors.joining(","));
+        return "{'path':'/v1/payments','key':'p" + item + "','body':{'customer':'c','merchant':'m','amount':1,'fee':0,"
+                + "'currency':'USD','metadata':{" + metadata + "}}}";
+    }
+
     @Test
     void theLimitIsCheckedListedAndNeverChanges() {
         for (String limit : List.of("0", "-1", "100001", "1.5", "'8'", "true"))

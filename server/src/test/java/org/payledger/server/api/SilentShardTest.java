@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -48,6 +49,38 @@ class SilentShardTest {
                 assertThat(results.get(i).required("status").asInt()).isEqualTo(needsIt ? 503 : 201);
             }
         }
+    }
+
+    /** Its items start one after another, so each would wait for a deadline of its own. */
+    @Test
+    void aLimitedKeysBatchWaitsForItOnceAndMakesAllThatDoNotNeedIt(@TempDir Path directory) {
+        var ledger = new MemoryLedger(3);
+        try (TestNode node = new TestNode(ledger, directory)) {
+            String secret = node.post("/v1/api_keys", "{'name':'job','role':'read-write','max_in_flight':1}")
+                    .text("secret");
+            batch(node, IntStream.range(0, 60).mapToObj(i -> account("a" + i)));
+            AtomicLong frames = ledger.silence(2);
+            Stream<IntFunction<String>> kinds = Stream.of(i -> account("b" + i), i -> "{'path':'/v1/transfers','key':'t"
+                    + i + "','body':{'from':'a" + i + "','to':'funding:USD','amount':1,'currency':'USD'}}");
+            kinds.forEach(kind -> {
+                String body = IntStream.range(0, 60).mapToObj(kind)
+                        .collect(Collectors.joining(",", "{'requests':[", "]}"));
+                frames.set(0);
+                List<Integer> limited = statuses(node, body, secret);
+                assertThat(frames).as("only the first item's").hasValueBetween(1, 3);
+                assertThat(limited).contains(201, 503).isEqualTo(statuses(node, body, TestNode.ROOT_KEY));
+            });
+        }
+    }
+
+    private static String account(String id) {
+        return "{'path':'/v1/accounts','body':{'id':'" + id
+                + "','kind':'customer','currency':'USD','opening_balance':5}}";
+    }
+
+    private static List<Integer> statuses(TestNode node, String batch, String key) {
+        return node.call("POST", "/v1/batch", batch, TestNode.bearer(key)).json().required("results").valueStream()
+                .map(result -> result.required("status").asInt()).toList();
     }
 
     /** A slow shard holds the others' captures up for each of them. */
