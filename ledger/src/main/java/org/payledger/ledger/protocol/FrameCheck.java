@@ -207,6 +207,7 @@ public final class FrameCheck {
             case Parcel.OfResending _,Parcel.OfUntracedKeys _ -> {
             }
             case Parcel.OfPassedClaims passed -> time(passed.before());
+            case Parcel.OfImportedHorizon horizon -> time(horizon.time());
             case Parcel.OfGaps gaps ->
                 gaps.gaps().forEach(gap -> require(gap.from() >= 0 && gap.from() <= gap.to(), "a gap"));
         }

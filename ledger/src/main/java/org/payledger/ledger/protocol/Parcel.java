@@ -52,4 +52,9 @@ public sealed interface Parcel {
     @Tag(25)
     @Since(7)
     record OfUntracedKeys() implements Parcel {}
+
+    /** The horizon of keys that an import has left, which no shard's own age would give a new one. */
+    @Tag(26)
+    @Since(8)
+    record OfImportedHorizon(long time) implements Parcel {}
 }

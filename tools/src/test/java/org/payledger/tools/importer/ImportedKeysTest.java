@@ -2,77 +2,72 @@ package org.payledger.tools.importer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.payledger.codec.Decoder;
-import org.payledger.codec.Encoder;
-import org.payledger.ledger.model.Hashes;
-import org.payledger.ledger.model.KeyHash;
-import org.payledger.ledger.protocol.Command;
-import org.payledger.ledger.protocol.Frames;
-import org.payledger.ledger.protocol.Query;
-import org.payledger.ledger.protocol.Reply;
-import org.payledger.ledger.shard.Shard;
-import org.payledger.ledger.shard.state.Stopwatch;
+import org.payledger.client.LedgerClient;
+import org.payledger.client.Outcome;
+import org.payledger.client.model.Notification;
+import org.payledger.tools.cluster.TestCluster;
 
-/** How long an imported shard keeps the old keys, as its stopwatch runs on. */
-class ImportedKeysTest {
-    private static final long HOUR_MICROS = 3_600_000_000L;
+/** No stopwatch has seen imported time pass, but the rules that keep a notice from the wrong payment must count it. */
+@Timeout(300)
+final class ImportedKeysTest {
+    private static final int KEYS = 12;
+
+    private final Instant now = Instant.now();
+    private final List<String> lines = new ArrayList<>();
 
     @Test
-    void theKeysOfTheLast32DaysAreKeptForAnother32(@TempDir Path root) throws IOException {
-        Instant end = Instant.parse("2025-06-01T00:00:00Z");
-        List<Integer> ages = List.of(33, 31, 0);
-        var lines = new StringBuilder();
-        for (int age : ages)
-            lines.append("{'id':'%1$d','time':'%2$s','key':'aged-%1$d','answered':{}}\n".formatted(age,
-                    end.minus(Duration.ofDays(age))));
-        Move.begin(root, 1, 1).write(1, lines + "{'end':{'records':3}}").finishWell(1);
-
-        try (NewCluster cluster = NewCluster.open(new Move(root).dir())) {
-            List<List<Integer>> kept = Move
-                    .ofFinalShards(cluster.imported(), cluster.map(), root.resolve("node"), shard -> {
-                        List<List<Integer>> seen = new ArrayList<>();
-                        long start = shard.clock();
-                        for (long hour = 0; hour <= 33 * 24; hour++) {
-                            var horizon = (Reply.Horizon) replyIn(shard.read(frameOf(new Query.Horizon())));
-                            shard.begin(start + hour * HOUR_MICROS, new Stopwatch(2, hour * HOUR_MICROS));
-                            apply(shard, new Command.ForgetKeys(horizon.own()));
-                            shard.end();
-                            if (hour == 31 * 24 || hour == 33 * 24)
-                                seen.add(ages.stream().filter(age -> isKept(shard, "aged-" + age)).toList());
-                        }
-                        return seen;
-                    }).getFirst();
-            assertThat(kept).containsExactly(List.of(31, 0), List.of());
+    void aNoticeNamesNoPaymentByAReusedKeyOrFromBeforeItEvenOnANewShard(@TempDir Path root) throws Exception {
+        add(200, "'account':{'id':'shop','kind':'merchant','currency':'USD'}");
+        payAll(50, "reused");
+        payAll(2, "reused");
+        payAll(2, "once");
+        add(0, "'account':{'id':'last','kind':'merchant','currency':'USD'}");
+        Move move = Move.begin(root, 1, 1);
+        move.write(1, String.join("\n", lines)
+                + "\n{'balance':{'account':'shop','amount':%d}}\n{'balance':{'account':'last','amount':0}}\n{'end':{'records':%d}}"
+                        .formatted(300 * KEYS,
+                                lines.size()))
+                .finishWell(1);
+        try (TestCluster cluster = TestCluster.start(move.dir())) {
+            cluster.run("cluster", "shards", "2");
+            cluster.run("cluster", "wait");
+            LedgerClient ledger = cluster.client().build();
+            for (int i = 0; i < KEYS; i++) {
+                assertThat(ledger.report(refund("reused" + i, "late")).join()).as("reused key %d", i)
+                        .isInstanceOf(Outcome.Refused.class);
+                assertThat(ledger.report(refund("once" + i, "old").at(daysAgo(10))).join()).as("old notice %d", i)
+                        .isInstanceOf(Outcome.Refused.class);
+                ledger.report(refund("once" + i, "right").at(daysAgo(1))).join().orThrow();
+            }
+            assertThat(ledger.account("shop").orElseThrow().balance()).isEqualTo(BigInteger.valueOf(290L * KEYS));
         }
     }
 
-    private static boolean isKept(Shard shard, String key) {
-        return replyIn(shard
-                .read(frameOf(new Query.ClaimOf(KeyHash.of(Hashes.sha256(), key).prefix())))) instanceof Reply.KeyClaim;
+    private static Notification refund(String key, String id) {
+        return new Notification(key + id, "refund.succeeded", null, key, id, null, 10L);
     }
 
-    private static void apply(Shard shard, Command command) {
-        shard.apply(Frames.of(command), false);
+    private void payAll(int daysAgo, String keyPrefix) {
+        for (int i = 0; i < KEYS; i++) {
+            add(daysAgo, "'key':'" + keyPrefix + i
+                    + "','payment':{'processor':'adyen','merchant':'shop','amount':100,'fee':0,'currency':'USD'}");
+        }
     }
 
-    private static byte[] frameOf(Query query) {
-        var out = new Encoder(64);
-        Frames.start(out);
-        Frames.QUERIES.write(out, query);
-        return Frames.finish(out, 0);
+    private void add(int daysAgo, String record) {
+        lines.add("{'id':'r%d','time':'%s',%s}".formatted(lines.size(), daysAgo(daysAgo), record));
     }
 
-    private static Reply replyIn(byte[] frame) {
-        var in = new Decoder(frame);
-        Frames.open(in);
-        return Frames.REPLIES.read(in);
+    private Instant daysAgo(int days) {
+        return now.minus(Duration.ofDays(days));
     }
 }

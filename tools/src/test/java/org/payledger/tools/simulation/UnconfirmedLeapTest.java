@@ -38,6 +38,20 @@ final class UnconfirmedLeapTest extends LedgerTimeScript {
         assertHoldWaitsFrom(cluster, hold, 1);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 1, 2", "1, 2, 0", "2, 0, 1", "0, 2, 1"})
+    void oneClocksJumpExcusesNoSuchStarts(int jumps, int first, int second) {
+        Cluster cluster = started(Plan.calm());
+        long before = call(cluster, gateway -> gateway.tick(0));
+        cluster.machine(jumps).shiftClock(LEAP);
+        for (int id : List.of(first, second)) {
+            cluster.scheduler.runFor(Duration.ofSeconds(10));
+            rebootAhead(cluster, List.of(id));
+        }
+        cluster.scheduler.runFor(Duration.ofSeconds(5));
+        assertThat(Duration.ofMillis((call(cluster, gateway -> gateway.tick(0)) - before) / 1000).toHours()).isZero();
+    }
+
     @Test
     void anOperatorWhoAsksARightClockConfirmsNoWrongOnes() {
         Cluster cluster = started(Plan.calm(6, 3, 2));

@@ -100,6 +100,7 @@ public final class Arrivals {
                     inherited.take(gaps.gaps());
                     passed.note(move, keys.horizon());
                 }
+                case Parcel.OfImportedHorizon(long time) -> header.ageing.forgetBefore(time);
                 case Parcel.OfPassedClaims(long before) -> passed.note(move, before);
                 case Parcel.OfResending _ -> resending.inherit();
                 case Parcel.OfUntracedKeys _ ->

@@ -166,6 +166,13 @@ public final class KeyReuse {
     /** No more than the time from one to the other, even if ledger time has followed a wrong date. */
     private long lead(long processorTime, long ledgerTime) {
         long date = ledgerTime - Math.max(0, header.clock - jumps.dateMicros());
-        return header.ageing.leastSince(processorTime, header.clock) - header.ageing.leastSince(date, header.clock);
+        return leastSince(processorTime) - leastSince(date);
+    }
+
+    private long leastSince(long time) {
+        long imported = header.importedUntil();
+        return imported > Math.max(0, time)
+                ? imported - time + header.ageing.leastSince(imported, header.clock)
+                : header.ageing.leastSince(time, header.clock);
     }
 }

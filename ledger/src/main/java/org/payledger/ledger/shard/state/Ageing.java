@@ -130,6 +130,11 @@ public final class Ageing {
         return now - loose - gapMicros - lifeMicros;
     }
 
+    /** Only an import forgets keys before a shard has run for a key's life. Until it has, this is when that ended, and otherwise 0. */
+    long importedUntil(long now) {
+        return floor > 0 && lifeAgo(now) <= 0 ? floor + lifeMicros : 0;
+    }
+
     /** No more than the time that has passed since another. */
     public long leastSince(long time, long now) {
         return now - time - loose - Gap.lengthAfter(gaps, time);

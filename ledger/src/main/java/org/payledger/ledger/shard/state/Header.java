@@ -135,6 +135,11 @@ public final class Header {
         return ruleVersion.atLeast(version);
     }
 
+    /** The end of an imported history, whose dates are true though no stopwatch saw them pass, or 0. See {@link Ageing#importedUntil}. */
+    public long importedUntil() {
+        return follows(RuleVersion.V0_8) ? ageing.importedUntil(clock) : 0;
+    }
+
     /** Null before version 5, since release 0.4.0 must be able to read a reply. */
     public @Nullable Integer statedVersion() {
         return follows(RuleVersion.V0_5) ? ruleVersion.number() : null;

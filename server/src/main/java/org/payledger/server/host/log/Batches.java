@@ -2,6 +2,7 @@ package org.payledger.server.host.log;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -23,6 +24,8 @@ import org.slf4j.LoggerFactory;
 /** Makes log entries of a replica's frames, by giving them their rules, their date and their stopwatch. It runs on the replica's loop. */
 public final class Batches {
     private static final Logger LOG = LoggerFactory.getLogger(Batches.class);
+    /** Nodes believe a jump after ten minutes, and a replica may hear of it a little late. */
+    private static final long LASTING_DOUBT_MICROS = TimeUnit.MINUTES.toMicros(9);
 
     private final int number;
     private final int self;
@@ -35,6 +38,8 @@ public final class Batches {
     private volatile long reachedMicros;
     /** How far the nodes doubted their clocks at the latest entry. */
     private long doubtedMicros;
+    /** When that last grew by a leap, on the monotonic clock. */
+    private long doubtedSinceMicros;
 
     public Batches(int number, int self, Loop loop, ShardState state, EntryClock clock, IntSupplier clusterVersion,
             Timekeeper timekeeper, Supplier<ReplicaStatus> status) {
@@ -101,9 +106,15 @@ public final class Batches {
 
     /** Nodes that start one at a time with wrong clocks see no jump to doubt. Their date needs the same check as one after a stop. */
     private void takeUndoubtedLeapForAStop(EntryDate now, Shard shard) {
-        long undoubted = now.micros() - Math.max(0, doubtedMicros) - UncheckedStop.LONG_LEAP_MICROS;
+        long lasted = steadyMicros() - doubtedSinceMicros >= LASTING_DOUBT_MICROS ? Math.max(0, doubtedMicros) : 0;
+        long undoubted = now.micros() - lasted - UncheckedStop.LONG_LEAP_MICROS;
         if (undoubted > shard.clock()) timekeeper.endRunIfBefore(undoubted, steadyMicros());
-        doubtedMicros = now.doubtedMicros();
+        noteDoubt(now.doubtedMicros());
+    }
+
+    private void noteDoubt(long micros) {
+        if (micros - Math.max(0, doubtedMicros) > UncheckedStop.LONG_LEAP_MICROS) doubtedSinceMicros = steadyMicros();
+        doubtedMicros = micros;
     }
 
     /** The entry with which this replica would go on alone after these, by the latest rules. */
@@ -120,7 +131,7 @@ public final class Batches {
     }
 
     public void follow(Batch batch) {
-        doubtedMicros = batch.doubtedMicros();
+        noteDoubt(batch.doubtedMicros());
         if (batch.stopwatch() != null)
             timekeeper.follow(batch.stopwatch(), batch.clockMicros(), steadyMicros());
     }
