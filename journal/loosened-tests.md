@@ -965,3 +965,20 @@ The scenarios changed last. A model that did not write these changes read the on
 | The scenario `stale-order` | Once all nodes are back, the operator runs `cluster advance-time` on a machine whose clock is an hour ahead, like the nodes'. Its checks are the same | The runbook asks for it after a reboot with a leap of over ten minutes |
 | The scenario `rival-orders` | Once all nodes are back, it sends each unanswered write again, and runs `cluster end-resending`. Its checks are the same | The manual asks for it after a forced quorum. Until then a payout that does not fit gets 503 |
 | The scenarios `restored-backup` and `destroyed-cluster` | The operator runs `cluster advance-time` once the restored nodes have started. Their checks are the same | The manual asks for it, since no restored hold can be captured until then |
+
+## With regions, proofs and catching up
+
+Models that wrote none of these changes read them, except where a row says otherwise.
+
+| Test | Change | The reader's verdict |
+|---|---|---|
+| `Lineages` | It dates an entry by a leader that is handing over too ([why](bugs/two-misjudged-seeds.md)) | As strict |
+| `ArchivedCopies` | A request for `--prefer` may have been right one look earlier, if the bucket is damaged | Wider by that look, and excuses no loss |
+| `StripeNamesTest.aMoveThatWasSaved…` | It saves its move at version 7 | The same assertions. Its successor at version 8 moves only between keys |
+| `Callers.awaitEachPage`, with regions | A page may take up to four minutes, and a list twelve | Sound |
+| `Shop` and `SimulatedComparison`, with regions | Their patience covers the distance | Sound |
+| `RegionRules.awaitFirstRegion` | The first region stops stumbling before the lead is demanded there | Sound, but it hides that `cluster regions` waits beside such a machine |
+| `WrongRowInAMoveTest` | It looks for the fourth voter every 0.5 ms, since that moment had become shorter than its 20 ms | As the reader proposed |
+| `AccessTest` | It asks `can-stop` before each kill, where `cluster wait` had passed too early | As the reader proposed |
+| `ProofTest`, `DamagedStoreTest`, `DownloadTest`, `EvictedHistoryTest` and the store's `Model` | Their set-up follows new interfaces | As strict |
+| The audit's tests of notes | One overflows the notes with holds, and one checks a further round | Not read by another |

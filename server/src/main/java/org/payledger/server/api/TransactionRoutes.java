@@ -67,6 +67,8 @@ final class TransactionRoutes {
         request.expectRecords(1);
         return request.gateway().find(id(request, prefix, missing)).thenApply(found -> found
                 .filter(tracked -> type.isInstance(tracked.recorded().cause()))
+                .filter(tracked -> !(tracked.recorded().cause() instanceof Cause.Administration)
+                        || request.has(Permission.ADMIN))
                 .orElseThrow(() -> Refusals.problem(missing)));
     }
 

@@ -159,6 +159,9 @@ class ActorsTest {
         String reader = node.post("/v1/api_keys", "{'name':'warehouse','role':'read-only'}").text("secret");
         assertThat(feed("")).isEmpty();
         assertThat(node.call("GET", "/v1/feed/0?administration=true", "", bearer(reader)).status()).isEqualTo(403);
+        String act = "/v1/transactions/" + feed("?administration=true").getFirst().required("id").asString();
+        assertThat(node.get(act).status()).isEqualTo(200);
+        assertThat(node.call("GET", act, "", bearer(reader)).status()).isEqualTo(404);
         assertThat(node.get("/v1/feed/0?administration=yes").status()).isEqualTo(400);
     }
 

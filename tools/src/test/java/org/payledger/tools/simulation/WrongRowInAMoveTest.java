@@ -26,8 +26,10 @@ final class WrongRowInAMoveTest extends DivergenceScript {
         new Audits(cluster, Duration.ofSeconds(1));
         for (int place = 0; place < places; place++)
             replace((leader + firstPlace + place) % 3, 3 + place);
-        cluster.demand("a copy that votes",
-                () -> host(leader).replica().status().members().stream().anyMatch(id -> id >= 3));
+        // There may be four voters for only a few milliseconds.
+        for (int step = 0; step < 240_000 && host(leader).replica().status().members().size() < 4; step++)
+            cluster.scheduler.runFor(Duration.ofNanos(500_000));
+        assertThat(host(leader).replica().status().members()).hasSize(4);
         int copy = host(leader).replica().status().members().stream().filter(id -> id >= 3).findAny().orElseThrow();
         assertThat(host(copy).replica().origin().node()).isEqualTo(leader);
 
