@@ -9,6 +9,7 @@ import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.payledger.ledger.model.ShardStatus;
+import org.payledger.ledger.protocol.Milestones;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 
@@ -21,12 +22,26 @@ public record EveryShard<T>(Function<Integer, CompletableFuture<T>> call, ToIntF
     /** The call must be one that a shard answers with its status. */
     public static CompletableFuture<List<ShardStatus>> statuses(Calls calls,
             Function<Integer, CompletableFuture<Reply>> call) {
-        return new EveryShard<>(shard -> call.apply(shard).thenApply(reply -> ((Reply.Status) reply).status()),
-                ShardStatus::shardsKnown).ask(calls);
+        return ofStatuses(call).ask(calls);
     }
 
     public static CompletableFuture<List<ShardStatus>> statuses(Calls calls) {
         return statuses(calls, shard -> calls.read(shard, new Query.Status()));
+    }
+
+    /**
+     * Includes the shards that the others know only for having been forced. If both sides have lost a shard's first move, it owns no
+     * slot, but claims still lead to it.
+     */
+    public static CompletableFuture<List<ShardStatus>> statusesWithForced(Calls calls,
+            Function<Integer, CompletableFuture<Reply>> call) {
+        return new EveryShard<>(calls::milestones, Milestones::shardsNamed).ask(calls)
+                .thenCompose(named -> ofStatuses(call).ask(0, named.size()));
+    }
+
+    private static EveryShard<ShardStatus> ofStatuses(Function<Integer, CompletableFuture<Reply>> call) {
+        return new EveryShard<>(shard -> call.apply(shard).thenApply(reply -> ((Reply.Status) reply).status()),
+                ShardStatus::shardsKnown);
     }
 
     /** Whether the ledger has a shard. Only the shards themselves can say that it has none beyond the gateway's map. */

@@ -35,11 +35,12 @@ public record OperatorsWord(Calls calls) {
      * for good. The result is the shards that have such clocks.
      */
     public CompletableFuture<List<Integer>> confirmClocksUnlessAhead() {
-        return EveryShard.statuses(calls, shard -> calls.write(shard, new Command.Tick())).thenCompose(statuses -> {
-            List<Integer> ahead = IntStream.range(0, statuses.size())
-                    .filter(shard -> statuses.get(shard).awaitsDate() != null).boxed().toList();
-            return ahead.isEmpty() ? confirmClocks().thenApply(_ -> ahead) : completedFuture(ahead);
-        });
+        return EveryShard.statusesWithForced(calls, shard -> calls.write(shard, new Command.Tick()))
+                .thenCompose(statuses -> {
+                    List<Integer> ahead = IntStream.range(0, statuses.size())
+                            .filter(shard -> statuses.get(shard).awaitsDate() != null).boxed().toList();
+                    return ahead.isEmpty() ? confirmClocks().thenApply(_ -> ahead) : completedFuture(ahead);
+                });
     }
 
     /** Says whether any shard was waiting. */
@@ -51,12 +52,12 @@ public record OperatorsWord(Calls calls) {
     /** @param check takes the number of shards, once their registers have been read */
     private CompletableFuture<Boolean> empty(String name, Predicate<ShardStatus> waits,
             IntFunction<CompletableFuture<?>> check) {
-        return EveryShard.statuses(calls).thenCompose(statuses -> {
+        return statuses().thenCompose(statuses -> {
             List<Integer> shards = IntStream.range(0, statuses.size()).boxed().toList();
             return Futures.all(shards, shard -> register(shard, name))
                     .thenCompose(registers -> check.apply(shards.size())
                             .thenCompose(_ -> Futures.all(shards, shard -> empty(shard, name, registers))));
-        }).thenCompose(emptied -> EveryShard.statuses(calls).thenApply(statuses -> {
+        }).thenCompose(emptied -> statuses().thenApply(statuses -> {
             if (statuses.stream().anyMatch(waits)) throw new Unavailable("a shard has begun to wait anew", false);
             return emptied.contains(true);
         }));
@@ -72,6 +73,10 @@ public record OperatorsWord(Calls calls) {
                 ? calls.write(shard, new Command.SetRegister(name, register.version(), new byte[0]))
                         .thenApply(_ -> true)
                 : completedFuture(false);
+    }
+
+    private CompletableFuture<List<ShardStatus>> statuses() {
+        return EveryShard.statusesWithForced(calls, shard -> calls.read(shard, new Query.Status()));
     }
 
     private CompletableFuture<Register> register(int shard, String name) {
