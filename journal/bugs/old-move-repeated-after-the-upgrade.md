@@ -4,3 +4,6 @@ A tester, a model, moved a Stripe charge's label under 0.7.0, upgraded, and then
 and with another history none in 6 of 48. The old file had no generation, so the duplicate dated its notice by the present time, which could be later than the new move's.
 
 Such a file now gets a generation, by its compare-and-set, before any notice of its old move is repeated (`StripeMovesTest.aRepeatOfAnEditFromBeforeVersion8UndoesNoLaterMove`).
+
+A second tester found that a move which 0.7.0 had left unfinished was overwritten by the next edit, so that its first key never heard of it. Such a move is now finished before any
+event is read (`StripeNamesTest.suchAMoveIsFinishedBeforeTheNextEditIsFollowed`).

@@ -37,6 +37,10 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
                 opened.save();
                 continue;
             }
+            if (file.moves.isUnfinished() && ledger.gateway().clusterVersion() >= Gateway.VERSION_8) {
+                agrees &= finishOldMove(opened);
+                continue;
+            }
             if (file.name != null && file.lacksPayment()) docket().takeWaiting(file);
             if (sighting.name() != null) file.guess = null;
             if (sighting.endsIntentThatLeft(file, new Naming(ledger, file)::meansNone))
@@ -84,6 +88,17 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
             return agrees && complaints.isEmpty() ? result : Result.EXCEPTION;
         }
         throw Docket.contended();
+    }
+
+    /** A move that was cut off before version 8 comes first, since the event in hand may begin another. */
+    private boolean finishOldMove(OpenFile opened) {
+        Naming naming = new Naming(ledger, opened.file);
+        naming.dateOldMove(event);
+        if (!opened.save()) return true;
+        boolean agrees = naming.finishMove(event, true,
+                () -> opened.save(opened.file.stored(), List.of(), true) != Saving.OVERTAKEN);
+        opened.save();
+        return agrees;
     }
 
     /** Call it once the file is saved. A notification that has come since the search may have found nothing waiting. */

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -369,6 +370,27 @@ class StripeNamesTest extends StripeScript {
         rig.push();
         expect("succeeded 9000", "contradiction");
         assertThat(rig.state("first")).isEqualTo("failed 0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void suchAMoveIsFinishedBeforeTheNextEditIsFollowed(boolean byId) throws IOException, InterruptedException {
+        restart(true, false, RuleVersion.V0_7);
+        rig.ledger.announce(RuleVersion.V0_7.number());
+        Sale sale = rig.sale("first", 10_000).pay();
+        rig.push();
+        var opened = new ChargeFiles().open(rig.background, "", sale.charge.getId());
+        opened.file.moves = opened.file.moves.withNoticesUnder("first").leaving(new PaymentName("first", true));
+        opened.file.name = new PaymentName("second", true);
+        assertThat(opened.save()).isTrue();
+        sale.relabel(Map.of("payledger_key", "second"));
+        rig.account.take();
+        rig.finalizeUpgrade();
+        sale.relabel(byId ? Map.of("payledger_payment", id) : Map.of("payledger_key", "third"));
+        rig.push();
+        List.of("first", "second", "third").forEach(key -> rig.pay(key, 10_000));
+        assertThat(Stream.of("first", "second", "third", "k").filter(key -> rig.state(key).startsWith("succeeded")))
+                .containsExactly(byId ? "k" : "third");
     }
 
     @Test
