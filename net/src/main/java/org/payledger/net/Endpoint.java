@@ -35,6 +35,7 @@ final class Endpoint {
     private final PendingCalls calls;
     private final Pacer pacer;
     private final Turnstile turnstile;
+    private final Headroom headroom;
     private final boolean packetsAreDear;
     private int peers;
     private long unsentBytes;
@@ -48,6 +49,7 @@ final class Endpoint {
         calls = new PendingCalls(this, index, firstId);
         pacer = new Pacer(loop, perPacket);
         turnstile = new Turnstile(loop, perPacket);
+        headroom = new Headroom(loop, perPacket);
         packetsAreDear = perPacket.isPositive();
         nextWarningNanos = loop.nanoTime();
     }
@@ -77,15 +79,23 @@ final class Endpoint {
 
     void call(int node, Service service, Lane lane, byte[] request, long timeoutMillis,
             CompletableFuture<byte[]> reply) {
+        call(node, service, lane, hasShortcutTo(node), request, timeoutMillis, reply);
+    }
+
+    /** @param shortcut whether a routed call is to leave directly and at once, if that way is open */
+    void call(int node, Service service, Lane lane, boolean shortcut, byte[] request, long timeoutMillis,
+            CompletableFuture<byte[]> reply) {
         boolean large = lane == Lane.BULK || request.length > BULK_BYTES;
         var message = new Message(Kind.REQUEST, service.ordinal(), lane == Lane.ROUTED && !large && node != self(),
                 Message.NO_HOPS, self(), node, calls.nextId(), request);
-        Link link = linkFor(message, large);
+        boolean atOnce = shortcut && message.routed() && link(node, false).isOpen();
+        Link link = atOnce ? link(node, false) : linkFor(message, large);
         CallFailed failure = calls.isFull()
                 ? new CallFailed(Reason.QUEUE_FULL, "too many calls are waiting")
-                : dispatch(message, link);
+                : atOnce ? link(node, false).sendAtOnce(message) : dispatch(message, link);
         if (failure == null) {
-            calls.add(message, link, timeoutMillis, reply);
+            if (message.routed()) headroom.called(node);
+            calls.add(message, link, atOnce, timeoutMillis, reply);
             keepTicking();
         } else {
             loop.execute(() -> reply.completeExceptionally(failure));
@@ -93,7 +103,7 @@ final class Endpoint {
     }
 
     void whenWritable(int node, Runnable maker) {
-        Link link = needsPacing()
+        Link link = needsPacing() && !hasShortcutTo(node)
                 ? linkFor(new Message(Kind.REQUEST, 0, true, Message.NO_HOPS, self(), node, 0, new byte[0]), false)
                 : null;
         if (link == null) maker.run();
@@ -116,18 +126,20 @@ final class Endpoint {
             if (next.isAnswer()) {
                 dispatch(next, linkFor(next, false));
             } else {
+                headroom.called(next.to());
                 route(next);
             }
         } else if (message.isAnswer()) {
             Endpoint caller = mesh.endpoint(PendingCalls.loopOf(message.id()));
-            caller.loop.enter(() -> caller.calls.answered(message));
+            caller.loop.enter(() -> caller.answered(message));
         } else if (message.kind() == Kind.ONE_WAY) {
             mesh.services().deliver(message);
         } else if (!message.routed()) {
             mesh.services().handle(message, new Answerer(message, bulk, null));
         } else if (mesh.routedRequests().arrived(message.id())) {
             var answerer = new Answerer(message, bulk, arrival);
-            if (arrival != null && arrival.link.isPaced())
+            headroom.took();
+            if (arrival != null && arrival.link.isPaced() && !hasRoom())
                 turnstile.admit(() -> mesh.services().handle(message, answerer));
             else
                 mesh.services().handle(message, answerer);
@@ -198,6 +210,20 @@ final class Endpoint {
         Message bounce = request.answer(Kind.UNDELIVERABLE, self(),
                 ("node " + self() + " cannot reach node " + request.to()).getBytes(UTF_8));
         received(bounce, false, null);
+    }
+
+    private void answered(Message answer) {
+        if (answer.routed()) headroom.answered(answer.from(), answer.room());
+        if (answer.room() && hasRoom()) link(answer.from(), false).prepare();
+        calls.answered(answer);
+    }
+
+    private boolean hasRoom() {
+        return headroom.hasRoom() && mesh.grid().hasShortcuts();
+    }
+
+    private boolean hasShortcutTo(int node) {
+        return headroom.allowsShortcutTo(node) && link(node, false).isOpen();
     }
 
     private void keepTicking() {
@@ -277,7 +303,7 @@ final class Endpoint {
                 boolean last = arrival == null || arrival.answer();
                 if (arrival == null || large) dispatch(answer, linkFor(answer, large));
                 else
-                    arrival.link.answer(answer, last);
+                    arrival.link.answer(hasRoom() ? answer.withRoom() : answer, last);
             });
         }
     }

@@ -15,7 +15,7 @@ import java.util.function.IntPredicate;
  */
 public final class Grid {
     /** Sends everything directly. */
-    public static final Grid NONE = new Grid(List.of(), Map.of());
+    public static final Grid NONE = new Grid(List.of(), Map.of(), false);
 
     /** Up to this many nodes can all afford to call each other directly. With more, a link's turn takes longer than a further hop. */
     public static final int MOST_DIRECT = 18;
@@ -31,9 +31,14 @@ public final class Grid {
     /** For each node, the place of the relay that it is or hangs from. */
     private final int[] placeOf;
     private final int columns;
+    private final boolean shortcuts;
 
-    /** @param parents for each node that is no relay, a relay or a node that is nearer to one */
-    public Grid(List<Integer> relays, Map<Integer, Integer> parents) {
+    /**
+     * @param parents for each node that is no relay, a relay or a node that is nearer to one
+     * @param shortcuts whether calls may leave the grid where there is {@linkplain Headroom room}
+     */
+    public Grid(List<Integer> relays, Map<Integer, Integer> parents, boolean shortcuts) {
+        this.shortcuts = shortcuts;
         this.relays = relays.stream().mapToInt(Integer::intValue).toArray();
         int size = 1 + Math.max(Arrays.stream(this.relays).max().orElse(NOWHERE),
                 parents.keySet().stream().mapToInt(Integer::intValue).max().orElse(NOWHERE));
@@ -53,6 +58,10 @@ public final class Grid {
 
     public int columns() {
         return columns;
+    }
+
+    boolean hasShortcuts() {
+        return shortcuts;
     }
 
     /** The node to which a request goes next. One that is not well is passed by another relay, or else directly. */

@@ -123,19 +123,29 @@ final class Link {
      */
     @Nullable
     CallFailed send(Message message) {
+        return send(message, message.routed());
+    }
+
+    /** The same, but it does not wait for the {@link Pacer}. */
+    @Nullable
+    CallFailed sendAtOnce(Message message) {
+        return send(message, false);
+    }
+
+    private @Nullable CallFailed send(Message message, boolean paced) {
         CallFailed failure = queue(message);
         if (failure != null) return failure;
         onlyAnswers = false;
-        if (message.routed() && mayWait()) endpoint.pacer().enqueue(this);
+        if (paced && mayWait()) endpoint.pacer().enqueue(this);
         else
             flushSoon();
         return null;
     }
 
-    /** Sends this node's answer to a routed call, with the others of its arrival. */
+    /** Sends this node's answer to a routed call, with the others of its arrival unless there is room. */
     void answer(Message answer, boolean last) {
         if (queue(answer) != null) return;
-        if (!mayWait()) flushSoon();
+        if (answer.room() || !mayWait()) flushSoon();
         else if (last) endpoint.pacer().enqueue(this);
         else if (heldAnswers == null) heldAnswers = loop.schedule(COMPANY_NANOS, () -> endpoint.pacer().enqueue(this));
     }
@@ -166,6 +176,16 @@ final class Link {
     boolean isWell() {
         if (suspect && connection() == null) redial();
         return !suspect;
+    }
+
+    /** Whether a message would leave without a dial, for a peer that has not fallen silent. */
+    boolean isOpen() {
+        return connection() != null && !suspect;
+    }
+
+    /** Works towards being {@linkplain #isOpen open}, so that no call has to wait for that. */
+    void prepare() {
+        if (!isOpen() && !awaiting) send(Message.PING);
     }
 
     /** Finds out for itself whether the peer is silent, before a call has to. */

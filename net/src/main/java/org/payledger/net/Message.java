@@ -7,15 +7,18 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The unit on the wire: the payload's length (4 bytes), kind (1), service (1), routed (1), hops (1), sender (4), receiver
+ * The unit on the wire: the payload's length (4 bytes), kind (1), service (1), flags (1), hops (1), sender (4), receiver
  * (4), call id (8), the body's CRC-32C (4), the CRC-32C of those 28 bytes (4), then the body: a node for each hop
  * (4), and the payload. The header has its own checksum so that a damaged length is never waited for.
  *
  * @param routed whether it goes through the grid
+ * @param room whether a routed answer comes from a loop that has {@linkplain Headroom room}. Earlier releases read any flag as
+ *        {@code routed}, and drop this one
  * @param via the nodes that have passed a request on, or that have yet to pass its answer back
  * @param id pairs a reply with its request; its first byte names the caller's loop
  */
-public record Message(Kind kind, int service, boolean routed, int[] via, int from, int to, long id, byte[] payload) {
+public record Message(Kind kind, int service, boolean routed, boolean room, int[] via, int from, int to, long id,
+        byte[] payload) {
     /** The wire carries the ordinal. A node ignores a kind that it does not know. */
     public enum Kind {
         ONE_WAY, REQUEST, REPLY,
@@ -35,7 +38,14 @@ public record Message(Kind kind, int service, boolean routed, int[] via, int fro
     private static final int CHECKED_BYTES = HEADER_BYTES - Integer.BYTES;
     private static final int BODY_CHECKSUM_OFFSET = CHECKED_BYTES - Integer.BYTES;
     private static final int HOPS_OFFSET = 7;
+    private static final int FLAGS_OFFSET = 6;
+    private static final int ROUTED = 1;
+    private static final int ROOM = 2;
     private static final Kind[] KINDS = Kind.values();
+
+    Message(Kind kind, int service, boolean routed, int[] via, int from, int to, long id, byte[] payload) {
+        this(kind, service, routed, false, via, from, to, id, payload);
+    }
 
     /** A message for whoever is at the other end of a connection. */
     static Message onLink(Kind kind, byte[] payload) {
@@ -53,7 +63,11 @@ public record Message(Kind kind, int service, boolean routed, int[] via, int fro
     Message passedOnBy(int node) {
         int[] next = Arrays.copyOf(via, via.length + (isAnswer() ? -1 : 1));
         if (!isAnswer()) next[via.length] = node;
-        return new Message(kind, service, routed, next, from, to, id, payload);
+        return new Message(kind, service, routed, room, next, from, to, id, payload);
+    }
+
+    Message withRoom() {
+        return new Message(kind, service, routed, routed, via, from, to, id, payload);
     }
 
     Message withId(long otherId) {
@@ -80,8 +94,8 @@ public record Message(Kind kind, int service, boolean routed, int[] via, int fro
 
     void writeTo(ByteBuf out) {
         int start = out.writerIndex();
-        out.writeInt(payload.length).writeByte(kind.ordinal()).writeByte(service).writeBoolean(routed)
-                .writeByte(via.length)
+        out.writeInt(payload.length).writeByte(kind.ordinal()).writeByte(service)
+                .writeByte((routed ? ROUTED : 0) | (room ? ROOM : 0)).writeByte(via.length)
                 .writeInt(from).writeInt(to).writeLong(id).writeZero(2 * Integer.BYTES);
         for (int node : via)
             out.writeInt(node);
@@ -107,10 +121,11 @@ public record Message(Kind kind, int service, boolean routed, int[] via, int fro
         if (in.getInt(start + BODY_CHECKSUM_OFFSET) != checksum(in, start + HEADER_BYTES, bodyBytes)) {
             throw new CorruptedFrameException("a message's body fails its checksum");
         }
+        int flags = in.getUnsignedByte(start + FLAGS_OFFSET);
         in.skipBytes(Integer.BYTES);
         var message = new Message(KINDS[Math.min(in.readUnsignedByte(), Kind.UNKNOWN.ordinal())],
-                in.readUnsignedByte(), in.readBoolean(), new int[in.readUnsignedByte()], in.readInt(), in.readInt(),
-                in.readLong(), new byte[length]);
+                in.readUnsignedByte(), in.readBoolean(), (flags & ROOM) != 0, new int[in.readUnsignedByte()],
+                in.readInt(), in.readInt(), in.readLong(), new byte[length]);
         in.skipBytes(2 * Integer.BYTES);
         for (int hop = 0; hop < hops; hop++)
             message.via[hop] = in.readInt();

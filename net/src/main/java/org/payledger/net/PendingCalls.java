@@ -32,15 +32,18 @@ final class PendingCalls {
     private static final long INQUIRY_MILLIS = 3_000;
 
     /** @param link the one that leads straight to the node that was called, if the request left by it */
-    private record Call(Message request, @Nullable Link link, long sentNanos, long deadlineNanos,
+    private record Call(Message request, @Nullable Link link, boolean shortcut, long sentNanos, long deadlineNanos,
             CompletableFuture<byte[]> reply) {}
+
+    /** The calls to a node that took a {@linkplain Headroom shortcut}, or those that did not. */
+    private record Way(int node, boolean shortcut) {}
 
     private final Endpoint endpoint;
     private final Loop loop;
     private final long loopBits;
     /** By id, in the order in which they were sent. */
     private final Map<Long, Call> calls = new LinkedHashMap<>();
-    private final Map<Integer, Long> askedNanos = new HashMap<>();
+    private final Map<Way, Long> askedNanos = new HashMap<>();
     private long count;
 
     /** @param firstId differs between processes, so that an answer to an earlier one is not taken for this one's */
@@ -63,10 +66,12 @@ final class PendingCalls {
         return calls.size() >= MAX_CALLS;
     }
 
-    void add(Message request, @Nullable Link link, long timeoutMillis, CompletableFuture<byte[]> reply) {
+    void add(Message request, @Nullable Link link, boolean shortcut, long timeoutMillis,
+            CompletableFuture<byte[]> reply) {
         long now = loop.nanoTime();
-        calls.put(request.id(), new Call(request, link != null && link.node() == request.to() ? link : null, now,
-                now + MILLISECONDS.toNanos(timeoutMillis), reply));
+        calls.put(request.id(),
+                new Call(request, link != null && link.node() == request.to() ? link : null, shortcut, now,
+                        now + MILLISECONDS.toNanos(timeoutMillis), reply));
     }
 
     void answered(Message answer) {
@@ -97,34 +102,36 @@ final class PendingCalls {
         return !calls.isEmpty();
     }
 
-    /** Each callee is asked at most once in the time that makes a call overdue, about all that are then half overdue. */
-    private Map<Integer, List<Long>> overdue(long now) {
+    /** Each callee is asked at most once each way in the time that makes a call overdue, about all that are then half overdue. */
+    private Map<Way, List<Long>> overdue(long now) {
         askedNanos.values().removeIf(asked -> now - asked >= OVERDUE_NANOS);
-        Map<Integer, List<Long>> overdue = new LinkedHashMap<>();
+        Map<Way, List<Long>> overdue = new LinkedHashMap<>();
         for (Call call : calls.values()) {
             long age = now - call.sentNanos;
             if (age < OVERDUE_NANOS / 2) break;
             if (!call.request.routed() || call.request.service() == Service.INQUIRY.ordinal()) continue;
-            int node = call.request.to();
-            if (age >= OVERDUE_NANOS && askedNanos.putIfAbsent(node, now) == null) overdue.put(node, new ArrayList<>());
-            List<Long> ids = overdue.get(node);
+            var way = new Way(call.request.to(), call.shortcut);
+            if (age >= OVERDUE_NANOS && askedNanos.putIfAbsent(way, now) == null) overdue.put(way, new ArrayList<>());
+            List<Long> ids = overdue.get(way);
             if (ids != null) ids.add(call.request.id());
         }
         return overdue;
     }
 
-    private void inquire(int node, List<Long> ids) {
+    private void inquire(Way way, List<Long> ids) {
         var answer = new CompletableFuture<byte[]>();
-        endpoint.call(node, Service.INQUIRY, Lane.ROUTED, RoutedRequests.pack(ids), INQUIRY_MILLIS, answer);
+        endpoint.call(way.node, Service.INQUIRY, Lane.ROUTED, way.shortcut, RoutedRequests.pack(ids), INQUIRY_MILLIS,
+                answer);
         answer.thenAccept(lost -> RoutedRequests.unpack(lost).forEach(this::sendAgain));
     }
 
-    /** The copy has a new id, so only its answer is heard. */
+    /** The copy has a new id, so only its answer is heard. It keeps to the grid. */
     private void sendAgain(long id) {
         Call lost = calls.remove(id);
         if (lost == null) return;
         Message copy = lost.request.withId(nextId());
-        calls.put(copy.id(), new Call(copy, lost.link, loop.nanoTime(), lost.deadlineNanos, lost.reply));
+        calls.put(copy.id(), new Call(copy, lost.shortcut ? null : lost.link, false, loop.nanoTime(),
+                lost.deadlineNanos, lost.reply));
         endpoint.route(copy);
     }
 

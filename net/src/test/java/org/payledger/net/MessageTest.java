@@ -25,6 +25,13 @@ class MessageTest {
     }
 
     @Test
+    void aRelayPassesOnThatTheAnswererHasRoom() {
+        ByteBuf wire = Unpooled.buffer();
+        SAMPLE.withRoom().passedOnBy(9).writeTo(wire);
+        assertThat(Message.readFrom(wire)).extracting("routed", "room").containsExactly(true, true);
+    }
+
+    @Test
     void detectsEveryFlippedBit() {
         for (int bit = 0; bit < 8 * SAMPLE.size(); bit++) {
             ByteBuf damaged = encoded();

@@ -2,6 +2,7 @@ package org.payledger.server.node;
 
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import org.payledger.ledger.gateway.Gateway;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Maps;
 import org.payledger.server.cluster.Member;
@@ -66,6 +67,6 @@ public final class MapChart implements Routing.Chart {
                 new Layout(map.members().stream().filter(node -> node.state() == Member.State.ACTIVE)
                         .map(node -> new Layout.Node(node.id(), node.zone(), node.cell(), map.isFar(node.id())))
                         .toList(),
-                        map.leadersFirst(), map.gateways()));
+                        map.leadersFirst(), map.gateways(), map.clusterVersion() >= Gateway.VERSION_8));
     }
 }

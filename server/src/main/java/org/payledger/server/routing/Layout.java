@@ -31,6 +31,8 @@ public final class Layout {
     /** Clocks only choose the node. If they differ by a part of a turn, two nodes sweep for that long. */
     static final long TURN_MICROS = 200_000;
     private static final int CHOICES = 3;
+    /** With more, the handshakes of all that might call a leader directly would hold it up for seconds. */
+    private static final int MOST_WITH_SHORTCUTS = 128;
 
     private final Grid grid;
     private final List<Integer> candidates;
@@ -41,14 +43,18 @@ public final class Layout {
     /**
      * @param goals the nodes that should hold each shard, with its leader first
      * @param gateways each shard's, or nothing
+     * @param knowsShortcuts whether the cluster's version has calls leave the grid where there is room
      */
-    public Layout(List<Node> active, List<List<Integer>> goals, List<List<Integer>> gateways) {
+    public Layout(List<Node> active, List<List<Integer>> goals, List<List<Integer>> gateways, boolean knowsShortcuts) {
         List<Integer> nodes = active.stream()
                 .sorted(Comparator.comparing(Node::far).thenComparingInt(Node::cell).thenComparing(Node::zone))
                 .map(Node::id).toList();
         far = active.stream().filter(Node::far).map(Node::id).collect(Collectors.toSet());
         List<Integer> near = far.size() == nodes.size() ? nodes : nodes.subList(0, nodes.size() - far.size());
-        grid = nodes.size() <= Grid.MOST_DIRECT ? new Grid(nodes, Map.of()) : draw(nodes, goals, gateways);
+        boolean shortcuts = knowsShortcuts && nodes.size() <= MOST_WITH_SHORTCUTS;
+        grid = nodes.size() <= Grid.MOST_DIRECT
+                ? new Grid(nodes, Map.of(), shortcuts)
+                : draw(nodes, goals, gateways, shortcuts);
         relayingGateways = nodes.size() <= Grid.MOST_DIRECT
                 ? Set.of()
                 : gateways.stream().flatMap(List::stream).collect(Collectors.toSet());
@@ -66,7 +72,8 @@ public final class Layout {
      * The gateways relay, or if there are none the leaders. A shard's other nodes hang from its relay, and the nodes that hold nothing make
      * a tree below all of them.
      */
-    private static Grid draw(List<Integer> nodes, List<List<Integer>> goals, List<List<Integer>> gateways) {
+    private static Grid draw(List<Integer> nodes, List<List<Integer>> goals, List<List<Integer>> gateways,
+            boolean shortcuts) {
         Set<Integer> active = Set.copyOf(nodes);
         List<List<Integer>> own = gateways.isEmpty()
                 ? goals.stream().map(goal -> goal.stream().filter(active::contains).limit(1).toList()).toList()
@@ -87,7 +94,7 @@ public final class Layout {
             for (int child = 0; child < Math.min(width * CHILDREN, tree.size() - level - width); child++)
                 parents.put(tree.get(level + width + child), tree.get(level + child % width));
         }
-        return new Grid(relays, parents);
+        return new Grid(relays, parents, shortcuts);
     }
 
     public Grid grid() {

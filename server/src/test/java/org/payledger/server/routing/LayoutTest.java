@@ -31,7 +31,7 @@ final class LayoutTest {
     private final Layout layout = new Layout(
             IntStream.range(0, NODES).mapToObj(node -> new Layout.Node(node, "zone-" + node % 3, node / 3)).toList(),
             LEADERS.stream().map(node -> List.of(node, node + 1, node + 2)).toList(),
-            GATEWAYS.stream().map(List::of).toList());
+            GATEWAYS.stream().map(List::of).toList(), false);
 
     LayoutTest() {
         for (int node = 0; node < NODES; node++) {
@@ -52,7 +52,7 @@ final class LayoutTest {
         var stretched = new Layout(
                 IntStream.range(0, NODES)
                         .mapToObj(node -> new Layout.Node(node, "zone-" + node % 3, node / 3, node % 3 != 0)).toList(),
-                List.of(List.of(0, 1, 2), List.of(3, 4, 5)), List.of(List.of(6), List.of(9)));
+                List.of(List.of(0, 1, 2), List.of(3, 4, 5)), List.of(List.of(6), List.of(9)), false);
         processes.forEach(process -> process.routeBy(stretched::grid));
         callLeaders(IntStream.range(0, NODES).filter(node -> node % 3 == 0).boxed().toList(), ofMillis(200));
         assertThat(answers).isNotEmpty().allMatch(answer -> IntStream.of(answer.via()).allMatch(node -> node % 3 == 0));

@@ -256,7 +256,7 @@ final class RoutingTest {
         return new Layout(
                 IntStream.range(0, nodes).mapToObj(node -> new Layout.Node(node, "zone-" + node % 3, node / 3))
                         .toList(),
-                goals, goals.stream().map(goal -> goal.subList(1, 2)).toList());
+                goals, goals.stream().map(goal -> goal.subList(1, 2)).toList(), true);
     }
 
     private static boolean leads(int node) {
