@@ -58,7 +58,7 @@ final class Delay {
     }
 
     private static void read(Socket from, BlockingQueue<Piece> underWay, long delayNanos) {
-        byte[] buffer = new byte[256 << 10];
+        byte[] buffer = new byte[32 << 10];
         try {
             try {
                 for (int count; (count = from.getInputStream().read(buffer)) > 0;)
