@@ -7,3 +7,5 @@
 **Cause.** A new copy does not count as a second witness beside its source, and a replica's findings about itself do not settle a difference of digests.
 
 **Proposed fix.** A replica that its own checks convict gives way, and is rebuilt. There was no time to make it and test it again.
+
+**Test.** `DivergenceTest.aReplicaWithAFindingOfItsOwnGivesWayToACopyAndItsSource`, a known issue.

@@ -7,3 +7,5 @@
 **Cause.** By reading, `OrderGuard.close` keeps the claim whenever its own last ruling was to obey, even if a peer then declines and no other shard has an order. The command does not say that a new order is needed.
 
 **Proposed fix.** Keep a claim only if the node died or another shard counted on it, as [the design](../one-history.md) says. There was no time to make it and test it again.
+
+**Test.** `DeclinedOrderTest.anOrderThatIsDeclinedAtTheLastMomentLeavesNoClaim`, a known issue. It tries returns in the last 200 ms before the order would be obeyed. In a finer sweep, those that showed the bug lay within about 35 ms.

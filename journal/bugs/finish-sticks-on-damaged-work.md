@@ -7,3 +7,5 @@
 **Cause.** `decided` is saved before the stores are settled and verified, and every exception gives exit status 3.
 
 **Proposed fix.** Settle and verify first, and save `decided` just before the final note. Before that, a damaged store is a refusal that says to begin anew with an empty `--work`. There was no time to make it and test it again.
+
+**Test.** `CutOverTest.aDamagedWorkDirectoryIsARefusal`, a known issue.

@@ -7,3 +7,5 @@
 **Cause.** `SharedFiles.addAll` trusts a name and a size, and publishing skips everything once `import/final` exists.
 
 **Proposed fix.** A `finish` that finds its own final note reads the named files back, and uploads any bad one again from `work/settled`. There was no time to make it and test it again.
+
+**Test.** `CutOverTest.finishingAgainRepairsADamagedUpload`, a known issue.

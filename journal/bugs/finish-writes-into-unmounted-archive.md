@@ -7,3 +7,5 @@
 **Cause.** It does not look for what `import run` had put there.
 
 **Proposed fix.** Require the origin that `beginArchive` wrote. There was no time to make it and test it again.
+
+**Test.** `CutOverTest.anArchiveThatIsNotMountedIsARefusal`, a known issue.

@@ -7,3 +7,5 @@
 **Cause.** `Nodes.suffice` wants rejections from two nodes, since one URL may lead to another cluster. The Python client has the same rule.
 
 **Proposed fix.** A ledger's 403 proves that the node knows the key, and roles and scopes never change. So `Call.tryAgain` can end at once on it, and so can the Python and TypeScript clients. There was no time to make it and test it again.
+
+**Test.** `ForbiddenCallTest.theOnlyLiveNodesWordEndsAForbiddenCall`, a known issue.

@@ -7,3 +7,5 @@
 **Cause.** The two locations are compared by name.
 
 **Proposed fix.** Look for the archive's own origin at the spare location, which catches any alias. There was no time to make it and test it again.
+
+**Test.** `SpareLocationTest.anotherNameOfTheArchiveIsNoSpare`, a known issue.

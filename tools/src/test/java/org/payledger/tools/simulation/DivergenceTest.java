@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -19,6 +20,7 @@ import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.shard.keys.ClaimRow;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.Table;
+import org.payledger.testkit.KnownIssue;
 
 /** The other replicas outvote one with a wrong row. */
 final class DivergenceTest extends DivergenceScript {
@@ -132,6 +134,24 @@ final class DivergenceTest extends DivergenceScript {
         var wrong = host(leader).locally((shard, _) -> shard.status().lastPosition());
         cluster.demand("their journals", () -> right.isDone() && wrong.isDone());
         assertThat(right.join()).as("the sound journal lacks the second reversal").isLessThan(wrong.join());
+    }
+
+    @Test
+    @KnownIssue(symptom = "\\[the leader's problem\\] .*no majority has yet said which is right")
+    void aReplicaWithAFindingOfItsOwnGivesWayToACopyAndItsSource() {
+        int wrong = (leader + 2) % 3;
+        copyFromTheLeader((leader + 1) % 3);
+        forget(wrong);
+        cluster.demand("a checkpoint", host(wrong).replica().checkpoint()::isDone);
+        host(wrong).fitness().suspect(true);
+        cluster.scheduler.runFor(Duration.ofSeconds(15));
+
+        CompletableFuture<?> second = start(reversal("second"));
+        cluster.demand("an outcome", second::isDone);
+        cluster.scheduler.runFor(Duration.ofSeconds(100));
+
+        assertThat(host(leader).fitness().problem()).as("the leader's problem").isNull();
+        assertThat(balanceOfBob()).isEqualTo(500);
     }
 
     @Test

@@ -3,16 +3,20 @@ package org.payledger.tools.simulation;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.payledger.ledger.shard.state.Catalogue;
 import org.payledger.server.shipping.ArchiveChanges;
+import org.payledger.testkit.KnownIssue;
 import org.payledger.tools.chaos.history.Operation.ReadPage;
 import tools.jackson.databind.JsonNode;
 
@@ -106,6 +110,37 @@ final class SpareLocationTest {
         setSpare(SPARE);
         setSpare(ArchiveChanges.NO_SPARE);
         assertThat(requireNonNull(archive.cluster.map().archive()).spare()).isNull();
+    }
+
+    @Test
+    @KnownIssue(symptom = "\\[the refusal of an alias\\] Expecting actual not to be null")
+    void anotherNameOfTheArchiveIsNoSpare() {
+        archive.depositAndShip();
+        assertThat(catchThrowable(() -> setSpare("s3://alias"))).as("the refusal of an alias")
+                .hasMessageContaining("another location than the archive");
+    }
+
+    @Test
+    @KnownIssue(symptom = "\\[the history in the new archive\\] Expecting actual not to be empty")
+    void anEvictionIntoAnArchiveThatHangsDoesNotDelayTheRefill() {
+        var soundPieces = new AtomicInteger(Integer.MAX_VALUE);
+        BooleanSupplier hangs = () -> archive.store.namesWith(".piece").size() > soundPieces.get();
+        archive.bucket.apart.put(FIRST, node -> archive.store.failing(() -> {
+            if (!hangs.getAsBoolean()) return SimulatedStore.Luck.ANSWERED;
+            archive.cluster.machine(node).holdBackWork(Duration.ofSeconds(31));
+            return SimulatedStore.Luck.REFUSED;
+        }, _ -> {}));
+        setSpare(SPARE);
+        evict();
+        assertThat(spare.namesWith(".piece")).isNotEmpty();
+        soundPieces.set(archive.store.namesWith(".piece").size());
+        archive.deposit();
+        archive.cluster.demand("the next eviction's first upload", hangs);
+
+        archive.setArchive(0, MOVED);
+        archive.script.runFor(60);
+
+        assertThat(moved.namesWith(".piece")).as("the history in the new archive").isNotEmpty();
     }
 
     private void setSpare(String location) {
