@@ -177,4 +177,5 @@ its test. Those that are still open say so.
 | [Leaving a processor that has become slow](slower-processors.md) | A second, quick measure beside the median of 15 s |
 | [Cheaper account rows](account-rows.md) | Rows change where they were found, and the audit notes each once a round |
 | [Cheaper claims and uses](cheaper-keys.md) | A use is a flag on its claim until the flush, and young runs share a filter |
+| [The fewest hops](fewest-hops.md) | A call goes straight to its leader while both ends have room for packets |
 | [Moving in](moving-in.md) | The ledger is built offline, and the nodes start at the cut-over |
