@@ -168,7 +168,10 @@ class StripeMovesTest extends StripeScript {
             var race = new Race(calls);
             List<Event> old = race.label(race.second);
             rig.send(old);
-            if (hadReturned) rig.send(old = race.label(race.first));
+            if (hadReturned) {
+                old = race.label(race.first);
+                rig.send(old);
+            }
             rig.finalizeUpgrade();
             List<Event> edit = race.label(hadReturned ? race.second : race.first);
             paused = rig.sendPausing(old.getFirst(), calls, () -> {
