@@ -8,6 +8,7 @@ import ch.qos.logback.core.spi.FilterReply;
 import java.util.ConcurrentModificationException;
 import java.util.EnumMap;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Set;
@@ -15,6 +16,7 @@ import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.payledger.simulator.Scheduler;
 import org.slf4j.LoggerFactory;
@@ -26,6 +28,7 @@ import org.slf4j.helpers.SubstituteLoggerFactory;
 /** What one run does and what its nodes log, and the rare states that it reaches. While open, it takes its thread's log. */
 final class Diary implements AutoCloseable {
     private static final ThreadLocal<Diary> OPEN = new ThreadLocal<>();
+    private static final Pattern REBUILDING = Pattern.compile("of shard (\\d+), so it is fetched from the archive");
 
     static {
         loggers().addTurboFilter(new TurboFilter() {
@@ -46,6 +49,9 @@ final class Diary implements AutoCloseable {
     final Set<Rare> reached = EnumSet.noneOf(Rare.class);
     /** What came of the orders that followed a loss. */
     final Map<Fate, Integer> orders = new EnumMap<>(Fate.class);
+
+    /** The shards of which a node has begun to rebuild a replica from the archive. */
+    final Set<Integer> rebuiltFromArchive = new HashSet<>();
 
     private final Scheduler scheduler;
     private final Consumer<String> out;
@@ -91,6 +97,7 @@ final class Diary implements AutoCloseable {
 
     private void logged(String line, @Nullable Throwable cause) {
         note(cause == null ? line : line + ": " + cause);
+        REBUILDING.matcher(line).results().forEach(found -> rebuiltFromArchive.add(Integer.valueOf(found.group(1))));
         for (Throwable inner = cause; inner != null; inner = inner.getCause()) {
             if (isBug(inner)) fail("No bug in the log", line, inner);
         }

@@ -115,9 +115,9 @@ final class Invariants {
                 diary.require(
                         !String.valueOf(host.fitness().problem()).contains("contradict its journal") || hasWrongRows,
                         "Rows match the journal", () -> "node " + node.id + " shard " + host.number());
-                diary.require(
-                        host.isProved() || !proved.contains(host) || !status.caughtUp() || hasWrongRows
-                                || !host.fitness().isTrusted(),
+                boolean needsProof = !mayStartUnproved(host.number())
+                        || (proved.contains(host) && host.fitness().isTrusted());
+                diary.require(host.isProved() || !needsProof || !status.caughtUp() || hasWrongRows,
                         "A store keeps its proof", () -> "node " + node.id + " shard " + host.number());
                 if (host.isProved() && status.caughtUp()) proved.add(host);
                 else
@@ -145,6 +145,11 @@ final class Invariants {
         } catch (IOException | DamagedStore damage) {
             diary.fail("A power loss damages nothing", "node " + machine.number() + ": " + damage.getMessage(), damage);
         }
+    }
+
+    /** A restore and a rebuild from the archive bring no proof, and a lone replica's checkpoints carry none. */
+    private boolean mayStartUnproved(int shard) {
+        return cluster.wasRecovered || cluster.plan.replicas() == 1 || diary.rebuiltFromArchive.contains(shard);
     }
 
     private Set<Excuse> excusesOf(int node) {

@@ -19,17 +19,19 @@ import org.payledger.tools.chaos.load.Population;
  * @param probeEvery replicas' states are compared at the log indexes that this divides
  * @param reordersNames whether a power loss may keep a later change to a directory and lose an earlier one
  * @param stretched whether the zones are regions, far apart, with {@link RegionFaults}
+ * @param keepsLog whether there is room to keep old log for an absent node, which otherwise copies a checkpoint
  */
 record Plan(int nodes, int replicas, int shards, int zones, int mostLoops, boolean thrifty, long checkpointLogBytes,
         long storeMemoryBytes, Duration rebuildAfter, Duration idleAfter, boolean shortKeys, Population people,
         Set<Fault> faults,
-        int rounds, int burst, int probeEvery, boolean reordersNames, boolean stretched) {
+        int rounds, int burst, int probeEvery, boolean reordersNames, boolean stretched, boolean keepsLog) {
+    static final long FIRST_SEED_WITH_KEPT_LOG = 100_000_000_000L;
 
     Plan(int nodes, int replicas, int shards, int zones, int mostLoops, boolean thrifty, long checkpointLogBytes,
             long storeMemoryBytes, Duration rebuildAfter, Duration idleAfter, boolean shortKeys, Population people,
             Set<Fault> faults, int rounds, int burst, int probeEvery, boolean reordersNames) {
         this(nodes, replicas, shards, zones, mostLoops, thrifty, checkpointLogBytes, storeMemoryBytes, rebuildAfter,
-                idleAfter, shortKeys, people, faults, rounds, burst, probeEvery, reordersNames, false);
+                idleAfter, shortKeys, people, faults, rounds, burst, probeEvery, reordersNames, false, false);
     }
 
     /** Consecutive seeds take the faults in turn, so that a few of them include every one. */
@@ -100,9 +102,8 @@ record Plan(int nodes, int replicas, int shards, int zones, int mostLoops, boole
         return Long.numberOfTrailingZeros(storeMemoryBytes) % 2 == 0 ? Long.MAX_VALUE : storeMemoryBytes >> 11;
     }
 
-    /** Half of the drawn plans have room to keep old log for an absent node. In the others, such a node copies a checkpoint. */
     long logRoomBytes() {
-        return Long.numberOfTrailingZeros(checkpointLogBytes) % 2 == 0 ? 0 : 64 * checkpointLogBytes;
+        return keepsLog ? 64 * checkpointLogBytes : 0;
     }
 
     /** The seeds that give a node up within seconds bench its replicas before that. */
@@ -120,23 +121,31 @@ record Plan(int nodes, int replicas, int shards, int zones, int mostLoops, boole
 
     Plan withCheckpointsEvery(long logBytes) {
         return new Plan(nodes, replicas, shards, zones, mostLoops, thrifty, logBytes, storeMemoryBytes, rebuildAfter,
-                idleAfter, shortKeys, people, faults, rounds, burst, probeEvery, reordersNames, stretched);
+                idleAfter, shortKeys, people, faults, rounds, burst, probeEvery, reordersNames, stretched, keepsLog);
     }
 
     /** The same, with a region for each replica. */
     Plan inRegions() {
         return new Plan(nodes, replicas, shards, replicas, mostLoops, thrifty, checkpointLogBytes, storeMemoryBytes,
-                rebuildAfter, idleAfter, shortKeys, people, faults, rounds, burst, probeEvery, reordersNames, true);
+                rebuildAfter, idleAfter, shortKeys, people, faults, rounds, burst, probeEvery, reordersNames, true,
+                keepsLog);
+    }
+
+    Plan withKeptLogIfDue(long seed) {
+        return new Plan(nodes, replicas, shards, zones, mostLoops, thrifty, checkpointLogBytes, storeMemoryBytes,
+                rebuildAfter, idleAfter, shortKeys, people, faults, rounds, burst, probeEvery, reordersNames, stretched,
+                seed >= FIRST_SEED_WITH_KEPT_LOG);
     }
 
     Plan withShortKeys() {
         return new Plan(nodes, replicas, shards, zones, mostLoops, thrifty, checkpointLogBytes, storeMemoryBytes,
-                rebuildAfter, idleAfter, true, people, faults, rounds, burst, probeEvery, reordersNames, stretched);
+                rebuildAfter, idleAfter, true, people, faults, rounds, burst, probeEvery, reordersNames, stretched,
+                keepsLog);
     }
 
     Plan withoutFaults() {
         return new Plan(nodes, replicas, shards, zones, mostLoops, thrifty, checkpointLogBytes, storeMemoryBytes,
                 rebuildAfter,
-                idleAfter, shortKeys, people, Set.of(), 0, burst, probeEvery, reordersNames, stretched);
+                idleAfter, shortKeys, people, Set.of(), 0, burst, probeEvery, reordersNames, stretched, keepsLog);
     }
 }

@@ -34,7 +34,7 @@ final class Run {
 
     private Run(long seed, Function<RandomGenerator, Plan> planner, Simulation simulation, Diary diary) {
         random = simulation.scheduler().random().split();
-        Plan plan = planner.apply(random);
+        Plan plan = planner.apply(random).withKeptLogIfDue(seed);
         diary.note(plan.toString());
         cluster = new Cluster(simulation, plan, diary);
         traffic = new Traffic(cluster);

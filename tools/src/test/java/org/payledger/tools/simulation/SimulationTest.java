@@ -123,6 +123,14 @@ final class SimulationTest {
         assertThat(statuses).contains(200);
     }
 
+    /** Half of the seeds lose writes. */
+    @Test
+    void keepsEveryPromiseWhenAbsentNodesAreFedFromOldLog() {
+        List<Run.Result> results = LongStream.range(0, 12).map(turn -> Plan.FIRST_SEED_WITH_KEPT_LOG + turn).parallel()
+                .mapToObj(seed -> seed % 2 == 0 ? Run.of(seed) : Run.ofLosses(seed, _ -> {}, _ -> {})).toList();
+        assertThat(results).allSatisfy(result -> assertThat(result.attempts()).isPositive());
+    }
+
     @Test
     void aSeedReplaysExactly() {
         List<Run.Result> results = LongStream.of(4, 5, 4, 5).parallel().mapToObj(Run::of).toList();
