@@ -110,6 +110,7 @@ final class ArchiveScript implements AutoCloseable {
 
     CopyRequest.Answer ask(int node, int shard) throws IOException {
         var request = new CopyRequest(NodeProcess.directoryOn(cluster.machine(node).disk()), shard);
+        cluster.diary.rebuiltFromArchive.add(shard);
         request.make(script.recorded, script.terms());
         for (int second = 0; second < 60; second++) {
             script.runFor(1);

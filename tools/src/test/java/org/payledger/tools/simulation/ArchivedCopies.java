@@ -61,6 +61,7 @@ final class ArchivedCopies {
                 else if (random.nextBoolean()) return true;
                 NodeProcess node = cluster.process(copies.get(random.nextInt(copies.size())).node());
                 var request = new CopyRequest(NodeProcess.directoryOn(node.machine.disk()), shard);
+                cluster.diary.rebuiltFromArchive.add(shard);
                 terms.put(shard, Cluster.naming(cluster.map(), null));
                 request.make(cluster.map(), termsFor(shard));
                 asked.put(shard, new Asked(node, request, cluster.scheduler.nowNanos()));

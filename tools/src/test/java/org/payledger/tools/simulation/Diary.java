@@ -50,7 +50,7 @@ final class Diary implements AutoCloseable {
     /** What came of the orders that followed a loss. */
     final Map<Fate, Integer> orders = new EnumMap<>(Fate.class);
 
-    /** The shards of which a node has begun to rebuild a replica from the archive. */
+    /** The shards of which a node has begun, or been asked, to rebuild a replica from the archive. */
     final Set<Integer> rebuiltFromArchive = new HashSet<>();
 
     private final Scheduler scheduler;

@@ -242,6 +242,7 @@ final class DivergenceTest extends DivergenceScript {
 
     @Test
     void aReplicaWithAFindingLeadsOnlyIfAllHaveOne() {
+        cluster.invariants.hasFalseFindings = true;
         host(leader).fitness().suspect(true);
         assertThat(cluster.await(() -> !host(leader).leads(), Duration.ofMillis(500))).isTrue();
         assertThat(cluster.await(() -> host(leader).leads(), Duration.ofSeconds(20))).isFalse();

@@ -50,6 +50,8 @@ final class Invariants {
 
     /** Set by a test that alters a replica's rows. */
     boolean hasWrongRows;
+    /** Set by a test that gives a sound replica a finding, which costs it its proof. */
+    boolean hasFalseFindings;
 
     private final Cluster cluster;
     private final Diary diary;
@@ -115,7 +117,7 @@ final class Invariants {
                 diary.require(
                         !String.valueOf(host.fitness().problem()).contains("contradict its journal") || hasWrongRows,
                         "Rows match the journal", () -> "node " + node.id + " shard " + host.number());
-                boolean needsProof = !mayStartUnproved(host.number())
+                boolean needsProof = !(mayStartUnproved(host.number()) || hasFalseFindings)
                         || (proved.contains(host) && host.fitness().isTrusted());
                 diary.require(host.isProved() || !needsProof || !status.caughtUp() || hasWrongRows,
                         "A store keeps its proof", () -> "node " + node.id + " shard " + host.number());
