@@ -2,7 +2,6 @@ package org.payledger.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -92,43 +91,6 @@ public final class Model {
         byte[] bytes = value == null ? key : value;
         int length = value == null ? RowHash.DELETED : value.length;
         store.write(table, key, key.length, bytes, 0, length, RowHash.of(key, 0, key.length, bytes, 0, length), place);
-    }
-
-    /**
-     * Like {@link #exercise}, but writes claims and their uses as a shard does, and then also as it does not. The keys are few, so
-     * that they repeat and share their first halves.
-     */
-    public void exerciseUses(Store store, Random random, int steps) {
-        int usual = random.nextInt(3);
-        for (int step = 0; step < steps; step++) {
-            byte[] claim = ByteBuffer.allocate(18).putChar((char) random.nextInt(4))
-                    .putLong(random.nextLong() & 0x8300000000000f01L)
-                    .putLong(random.nextInt(3)).array();
-            byte[] use = ByteBuffer.allocate(12).putChar((char) (random.nextInt(20) > 0 ? usual : random.nextInt(3)))
-                    .put(claim, 0, 10).array();
-            if (step % 16 == 0) store.advance(1, 0, Long.MAX_VALUE);
-            int kind = random.nextInt(20);
-            if (kind < 12) put(store, Table.CLAIMS, claim, value(random));
-            if (kind > 1 && kind < 13) put(store, Table.KEY_USES, use, new byte[0]);
-            if (kind == 13) put(store, Table.KEY_USES, use, value(random));
-            if (kind == 14) {
-                write(store, Table.KEY_USES, use, null);
-                rows(Table.KEY_USES).remove(use);
-            }
-            if (kind == 15)
-                assertScan(store, Table.KEY_USES, Arrays.copyOf(use, random.nextInt(14)), 1 + random.nextInt(5));
-            if (kind < 16) continue;
-            Keys keys = new Keys();
-            keys.add(use, 0, use.length);
-            store.prefetch(Table.KEY_USES, keys);
-            assertThat(keys.isAbsent(0) && rows(Table.KEY_USES).containsKey(use)).isFalse();
-            assertThat(store.get(Table.KEY_USES, use)).isEqualTo(rows(Table.KEY_USES).get(use));
-        }
-    }
-
-    private void put(Store store, Table table, byte[] key, byte[] value) {
-        write(store, table, key, value);
-        rows(table).put(key, value);
     }
 
     /** Compares every row and every journal record. */

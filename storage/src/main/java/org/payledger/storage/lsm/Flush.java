@@ -1,18 +1,13 @@
 package org.payledger.storage.lsm;
 
 import java.io.IOException;
-import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.storage.lsm.bytes.Bytes;
 import org.payledger.storage.lsm.bytes.Cursor;
-import org.payledger.storage.lsm.bytes.MergingCursor;
-import org.payledger.storage.lsm.memtable.CarriedUses;
 import org.payledger.storage.lsm.memtable.Changes;
 import org.payledger.storage.lsm.memtable.MemtableCursor;
 import org.payledger.storage.lsm.run.Segment;
 import org.payledger.storage.lsm.run.Shape;
-import org.payledger.storage.lsm.run.SharedFilter;
 import org.payledger.storage.lsm.work.Job;
 import org.payledger.storage.lsm.work.Workers;
 
@@ -27,18 +22,14 @@ final class Flush implements Job {
         WHOLE
     }
 
-    /** As many as may wait for their first merge. */
-    private static final int RUNS_PER_SHARED_FILTER = 16;
-
     private final Tree tree;
     private final Changes rows;
-    private final long mark;
+    private final Cursor cursor;
     private final long sum;
     private final Kind kind;
     private final long newestMicros;
     private final Runnable whenEnded;
     private @Nullable RunDraft draft;
-    private Cursor cursor = () -> null;
     private boolean oldest;
     private boolean isCopied;
 
@@ -50,19 +41,14 @@ final class Flush implements Job {
         this.kind = kind;
         this.newestMicros = newestMicros;
         this.whenEnded = whenEnded;
-        this.mark = mark;
+        cursor = new MemtableCursor(rows, mark, Bytes.NONE, true);
     }
 
     @Override
     public long step() throws IOException {
         if (draft == null) {
             oldest = kind == Kind.WHOLE || tree.peek().runs.length == 0;
-            draft = new RunDraft(tree, rows.rows(), false, segment());
-            SharedFilter shared = tree.shape.use() == Shape.Use.RANDOM ? filterToShare() : null;
-            if (shared != null) draft.share(shared);
-            List<? extends Cursor> parts = CarriedUses.cursors(rows, Bytes.NONE,
-                    (some, from) -> List.of(new MemtableCursor(some, mark, from, true)));
-            cursor = parts.size() == 1 ? parts.getFirst() : new MergingCursor(parts);
+            draft = new RunDraft(tree, rows.count(), false, segment());
         }
         isCopied = isCopied || !draft.copy(cursor, tree.shape.rowsPerStep(), oldest);
         try (var _ = tree.directory.readers.visit()) {
@@ -71,24 +57,6 @@ final class Flush implements Job {
         judge(draft.excessOver(sum));
         tree.flushed(draft.run(), kind);
         return Workers.DONE;
-    }
-
-    /** That of the newest run while it has room, or else a new one if the node has memory to spare. The caller releases it. */
-    private @Nullable SharedFilter filterToShare() {
-        Layers layers = tree.acquire();
-        try {
-            SharedFilter latest = layers.runs.length == 0 ? null : layers.runs[0].shared();
-            if (latest != null && latest.hasRoomFor(rows.count())) {
-                latest.retain();
-                return latest;
-            }
-            // A checkpoint may have cut this flush short.
-            long usual = Stream.of(layers.runs).filter(run -> run.shared() != null).mapToLong(run -> run.info.rows())
-                    .reduce(rows.count(), Math::max);
-            return tree.storage.newSharedFilter(RUNS_PER_SHARED_FILTER * usual);
-        } finally {
-            layers.release();
-        }
     }
 
     /** A check of the memtable may have found the same. */

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
@@ -25,7 +24,6 @@ import org.payledger.storage.ViewTakenBack;
 import org.payledger.storage.lsm.bytes.Bytes;
 import org.payledger.storage.lsm.bytes.Prefetch;
 import org.payledger.storage.lsm.bytes.Row;
-import org.payledger.storage.lsm.memtable.CarriedUses;
 import org.payledger.storage.lsm.memtable.Changes;
 import org.payledger.storage.lsm.memtable.KeyList;
 import org.payledger.storage.lsm.memtable.Memtable;
@@ -39,7 +37,6 @@ import org.payledger.storage.lsm.run.Retention;
 import org.payledger.storage.lsm.run.Run;
 import org.payledger.storage.lsm.run.Segment;
 import org.payledger.storage.lsm.run.Shape;
-import org.payledger.storage.lsm.run.SharedFilter;
 import org.payledger.storage.lsm.summary.SummaryFile;
 import org.payledger.storage.lsm.work.Job;
 import org.payledger.storage.lsm.work.Upkeep;
@@ -57,8 +54,6 @@ final class Forest {
     private static final int BACKLOG_SHARES = 3;
     /** Beyond this, flushes get the loop's priority. With only what a busy loop leaves, they would soon stop it for seconds. */
     private static final int HURRIED_SHARES = 2;
-    private static final int CLAIMS = Table.CLAIMS.ordinal();
-    private static final int USES = Table.KEY_USES.ordinal();
 
     final LsmView reader;
     final FaultCount integrity;
@@ -172,7 +167,6 @@ final class Forest {
         StagedWrites waiting = staged[tree];
         Memtable memtable = active[tree];
         memtable.expect(term);
-        if (tree == USES && valueLength == 0 && carry(key, keyLength)) return;
         if (waiting == null || !waiting.offer(key, keyLength, value, valueOffset, valueLength)) {
             drain(tree);
             memtable.put(written[tree].point(key, 0, keyLength), place, value, valueOffset, valueLength);
@@ -181,12 +175,6 @@ final class Forest {
         if (memtable.resident || (weighedBytes[tree] ^ memtable.entries.bytes()) >>> 12 == 0) return;
         weighedBytes[tree] = memtable.entries.bytes();
         keepWithinBudget(tree);
-    }
-
-    private boolean carry(byte[] use, int length) {
-        if (!CarriedUses.followsClaim(active[CLAIMS], use, length)) return false;
-        drain(USES);
-        return CarriedUses.carry(active[USES], active[CLAIMS], trees[CLAIMS].placing, written[USES], use);
     }
 
     /** The reader, once it can see everything that was written to a table. */
@@ -291,7 +279,7 @@ final class Forest {
         undo.trim();
         tendResidents();
         for (int tree = 0; tree < trees.length; tree++)
-            trees[tree].countActive(Changes.of(active[tree], active[tree].changed()).rows());
+            trees[tree].countActive(active[tree].changed().size());
         storage.chunks.restock(workers);
         maxActiveBytes = storage.maxActiveBytes();
     }
@@ -329,16 +317,6 @@ final class Forest {
 
     /** Has everything that was written to a tree so far flushed. */
     private void freeze(int tree) {
-        if ((tree == CLAIMS || tree == USES) && active[USES].hasCarried()) {
-            // The claims' memory counts as waiting for a flush until their own, so that comes last.
-            freezeAlone(USES);
-            freezeAlone(CLAIMS);
-        } else {
-            freezeAlone(tree);
-        }
-    }
-
-    private void freezeAlone(int tree) {
         drain(tree);
         Memtable table = active[tree];
         if (!table.resident) {
@@ -370,7 +348,7 @@ final class Forest {
         long bytes = full.bytes();
         full.frozenBytes = bytes;
         backlog.frozen(bytes);
-        boolean cached = !full.resident && !full.hasCarried() && bytes <= storage.maxCacheBytes(trees[tree].shape);
+        boolean cached = !full.resident && bytes <= storage.maxCacheBytes(trees[tree].shape);
         trees[tree].freeze(changes);
         active[tree] = next;
         weighedBytes[tree] = 0;
@@ -528,9 +506,7 @@ final class Forest {
                 runs.stream().mapToLong(run -> run.info.fileBytes()).sum()
                         + summaries.stream().mapToLong(file -> file.fileBytes).sum(),
                 held.getOrDefault(true, 0L), held.getOrDefault(false, 0L), residentBytes,
-                activeBytes + backlog.frozenBytes() + undo.bytes()
-                        + runs.stream().map(Run::shared).filter(Objects::nonNull).distinct()
-                                .mapToLong(SharedFilter::bytes).sum());
+                activeBytes + backlog.frozenBytes() + undo.bytes());
     }
 
     /** Abandons all background work. */

@@ -21,7 +21,6 @@ import org.payledger.storage.lsm.run.PageSums;
 import org.payledger.storage.lsm.run.Run;
 import org.payledger.storage.lsm.run.RunInfo;
 import org.payledger.storage.lsm.run.Shape;
-import org.payledger.storage.lsm.run.SharedFilter;
 import org.payledger.storage.lsm.work.Workers;
 
 /** The memory that a node's stores share. */
@@ -51,7 +50,6 @@ public final class LsmStorage implements Storage {
     private final long maxLastingBytes;
     private final RandomGenerator random;
     private final AtomicLong residentBytes = new AtomicLong();
-    private final AtomicLong sharedFilterBytes = new AtomicLong();
 
     public LsmStorage(long bufferBytes, long maxIndexBytes, RandomGenerator random) {
         this(bufferBytes, maxIndexBytes, Math.max(MemoryLimits.storeBytes() - bufferBytes / LEAST_BUFFER_SHARE,
@@ -98,26 +96,8 @@ public final class LsmStorage implements Storage {
 
     /** A fifth of a store's share. Its {@link Backlog} may take three more, and its caches the last. */
     long maxActiveBytes() {
-        long budget = Math.min(bufferBytes, bufferBytes / LEAST_BUFFER_SHARE + unusedBytes());
-        // The budget may have shrunk since those filters were made, and they go only with their runs.
-        return Math.max(budget / 2, budget - sharedFilterBytes.get()) / 5 / Math.max(1, openStores.get());
-    }
-
-    private long unusedBytes() {
-        return Math.max(0, maxLastingBytes - indexes.heldBytes() - residentBytes.get());
-    }
-
-    /** Null unless all such filters would take little of the buffers' memory, and the runs' own filters have room. */
-    @Nullable
-    SharedFilter newSharedFilter(long keys) {
-        long room = Math.min(bufferBytes, unusedBytes()) / LEAST_BUFFER_SHARE - sharedFilterBytes.get();
-        return indexes.isShort() || SharedFilter.bytesFor(keys) > room
-                ? null
-                : new SharedFilter(keys, sharedFilterBytes);
-    }
-
-    long sharedFilterBytes() {
-        return sharedFilterBytes.get();
+        long spare = Math.max(0, maxLastingBytes - indexes.heldBytes() - residentBytes.get());
+        return Math.min(bufferBytes, bufferBytes / LEAST_BUFFER_SHARE + spare) / 5 / Math.max(1, openStores.get());
     }
 
     /**

@@ -12,7 +12,6 @@ import org.payledger.storage.lsm.run.RunSum;
 import org.payledger.storage.lsm.run.RunWriter;
 import org.payledger.storage.lsm.run.Segment;
 import org.payledger.storage.lsm.run.Shape;
-import org.payledger.storage.lsm.run.SharedFilter;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,7 +29,6 @@ final class RunDraft implements AutoCloseable {
     private boolean isWritten;
     /** The sum of the tombstones that were left out. */
     private long dropped;
-    private @Nullable SharedFilter shared;
     private @Nullable Run run;
     private @Nullable RunSum readBack;
 
@@ -40,12 +38,6 @@ final class RunDraft implements AutoCloseable {
         shape = tree.shape;
         file = directory.newRunFile(shape.name());
         writer = new RunWriter(shape, shape.layout(maxRows, wholeBucket, tree.resident), file, maxRows, segment);
-    }
-
-    /** Has the run share a filter, of which the draft takes over one use. Call it before any row is added. */
-    void share(SharedFilter filter) {
-        shared = filter;
-        writer.alsoFill(filter);
     }
 
     /**
@@ -79,7 +71,6 @@ final class RunDraft implements AutoCloseable {
         isWritten = true;
         if (info == null) return;
         run = directory.openNew(info, file);
-        if (shared != null) run.share(shared);
         directory.memory.choose();
         run.load(directory.readers);
         // Asking the filters of claims would cost as much as all the rest.
@@ -101,7 +92,6 @@ final class RunDraft implements AutoCloseable {
     @Override
     public void close() {
         if (run != null) run.release();
-        if (shared != null) shared.release();
         try {
             writer.close();
             if (run == null) Files.deleteIfExists(file);

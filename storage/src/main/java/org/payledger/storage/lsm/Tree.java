@@ -93,7 +93,7 @@ final class Tree {
     }
 
     synchronized void freeze(Changes changes) {
-        frozenRows += changes.rows();
+        frozenRows += changes.count();
         countActive(0);
         Layers old = layers;
         layers = old.under(changes);

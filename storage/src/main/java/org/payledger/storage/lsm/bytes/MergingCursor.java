@@ -13,7 +13,7 @@ public final class MergingCursor implements Cursor {
     private int size;
     private boolean started;
 
-    public MergingCursor(List<? extends Cursor> newestFirst) {
+    public MergingCursor(List<Cursor> newestFirst) {
         sources = newestFirst.toArray(Cursor[]::new);
         rows = new Row[sources.length];
         prefixes = new long[sources.length];

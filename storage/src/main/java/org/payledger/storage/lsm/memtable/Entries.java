@@ -16,15 +16,14 @@ import org.payledger.storage.lsm.run.Probe;
  *
  * <pre>
  * int64 header:  48 bits stamp, or the new address | 2 bits state | 14 bits key length
- * int32 lengths: 1 bit {@linkplain CarriedUses flag} | 26 bits value length + 1 | 5 bits spare bytes
+ * int32 lengths: 27 bits value length + 1 | 5 bits spare bytes
  * key | value | spare bytes
  * </pre>
  */
 public final class Entries {
     public static final int NONE = 0;
 
-    private static final int MAX_VALUE_BYTES = (1 << 26) - 2;
-    private static final int FLAG = Integer.MIN_VALUE;
+    private static final int MAX_VALUE_BYTES = 1 << 26;
     private static final int STAMP_SHIFT = 16;
     /** The state of a row that no open mark knows an earlier value of. */
     private static final long FIRST = 1 << 14;
@@ -137,12 +136,11 @@ public final class Entries {
         boolean isGarbage = !fits || valueLength == Row.DELETED;
         if (isGarbage != wasDeleted) garbageBytes += (isGarbage ? 1L : -1L) * (KEY + key.length + capacity);
         if (fits) {
-            Memory.putInt(at + LENGTHS, lengths(valueLength, capacity - stored) | (lengths & FLAG));
+            Memory.putInt(at + LENGTHS, lengths(valueLength, capacity - stored));
             Memory.put(place(address, KEY + key.length, stored), value, valueOffset, stored);
             return address;
         }
         int moved = append(Memory.getLong(at), key, value, valueOffset, valueLength);
-        if ((lengths & FLAG) != 0) flag(moved);
         VarHandle.releaseFence();
         Memory.putLong(at, (long) moved << STAMP_SHIFT | MOVED | key.length);
         return moved;
@@ -269,31 +267,6 @@ public final class Entries {
         return Long.reverseBytes(Memory.getLong(at)) & (-1L << (Long.SIZE - Byte.SIZE * length));
     }
 
-    /** Whether an entry has not moved, and was added after every open mark. */
-    boolean isUnseen(int address) {
-        long header = Memory.getLong(place(address));
-        return (header & (FIRST | MOVED)) == FIRST && header >>> STAMP_SHIFT >= undo.newestMark();
-    }
-
-    /** Whether an entry has a claim's key, whose {@linkplain Probe#HEAD_BYTES head} is the given bytes. */
-    boolean hasHead(int address, byte[] bytes, int offset) {
-        if (keyLength(address) != Probe.CLAIM_BYTES) return false;
-        long from = place(address, KEY, Probe.HEAD_BYTES);
-        int last = Probe.HEAD_BYTES - Long.BYTES;
-        return Memory.getLong(from) == Bytes.getWord(bytes, offset)
-                && Memory.getLong(from + last) == Bytes.getWord(bytes, offset + last);
-    }
-
-    /** The flag stays with the entry, and is copied if that moves. */
-    void flag(int address) {
-        long at = place(address) + LENGTHS;
-        Memory.putInt(at, Memory.getInt(at) | FLAG);
-    }
-
-    boolean isFlagged(int address) {
-        return (Memory.getInt(place(address) + LENGTHS) & FLAG) != 0;
-    }
-
     public void recycle() {
         chunks.recycle();
     }
@@ -318,7 +291,7 @@ public final class Entries {
     }
 
     private static int valueLength(int lengths) {
-        return ((lengths & ~FLAG) >>> SPARE_BITS) - 1;
+        return (lengths >>> SPARE_BITS) - 1;
     }
 
     private static int capacity(int lengths) {

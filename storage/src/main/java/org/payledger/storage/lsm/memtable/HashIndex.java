@@ -61,32 +61,10 @@ final class HashIndex {
                 VarHandle.acquireFence();
                 if (entries.hasKey((int) slot, probe)) return (int) slot;
             }
-            if (isUnsplitSince(before)) return Entries.NONE;
+            VarHandle.acquireFence();
+            if (before == splits && (before & 1) == 0) return Entries.NONE;
+            Thread.onSpinWait();
         }
-    }
-
-    /** The same for the flagged entry that has a head. */
-    int findFlagged(int tag, byte[] head, int offset) {
-        while (true) {
-            int before = splits;
-            long page = pageOf(tag);
-            for (int at = home(tag);; at = next(at)) {
-                long slot = Memory.getLong(page + at);
-                if (slot == 0) break;
-                if (tagIn(slot) != tag) continue;
-                VarHandle.acquireFence();
-                if (entries.isFlagged((int) slot) && entries.hasHead((int) slot, head, offset)) return (int) slot;
-            }
-            if (isUnsplitSince(before)) return Entries.NONE;
-        }
-    }
-
-    /** Otherwise a search must be made again. */
-    private boolean isUnsplitSince(int before) {
-        VarHandle.acquireFence();
-        if (before == splits && (before & 1) == 0) return true;
-        Thread.onSpinWait();
-        return false;
     }
 
     /** The address in {@link Memory} of the slot at which a tag's search begins. */

@@ -30,8 +30,6 @@ public final class Memtable extends Counted {
     public final boolean resident;
     /** Its size when it was frozen for good, or 0. */
     public volatile long frozenBytes;
-    /** Set once, by the first such row. */
-    volatile @Nullable CarriedUses carried;
 
     /** A row's <b>place</b> is this number above the address of its entry. */
     private final int number = MADE.incrementAndGet();
@@ -51,7 +49,6 @@ public final class Memtable extends Counted {
     /** By how much the rows were last seen to differ from the sum. */
     private long excess;
     private int keys;
-    private int newest = Entries.NONE;
     private long lowestPrefix = Long.MAX_VALUE;
     private long highestPrefix = Long.MIN_VALUE;
 
@@ -139,9 +136,6 @@ public final class Memtable extends Counted {
             int added = add(undo.position(), key, value, valueOffset, valueLength);
             index.set(key.tag, Entries.NONE, added);
             changed.add(key.prefix, added);
-            newest = added;
-            if (findCarried(key, UndoLog.LATEST, replaced))
-                expect(-RowHash.term(RowHash.of(key.bytes, key.offset, key.length, Bytes.NONE, 0, 0)));
         } else {
             overwrite(address, key, value, valueOffset, valueLength);
         }
@@ -284,25 +278,6 @@ public final class Memtable extends Counted {
         return missing;
     }
 
-    /** Whether some of its rows are {@linkplain CarriedUses carried}. Only {@link #findCarried} finds those. */
-    public boolean hasCarried() {
-        return carried != null;
-    }
-
-    public boolean findCarried(Probe key, long mark, Row row) {
-        CarriedUses uses = carried;
-        return uses != null && uses.find(key, mark, row);
-    }
-
-    /** The entry of the key that was added last. */
-    int newest() {
-        return newest;
-    }
-
-    int flaggedWith(int tag, byte[] head, int offset) {
-        return index.findFlagged(tag, head, offset);
-    }
-
     public boolean reaches(long prefix) {
         return prefix <= highestPrefix;
     }
@@ -317,7 +292,5 @@ public final class Memtable extends Counted {
         index.recycle();
         changed.release();
         if (all != null) all.release();
-        CarriedUses uses = carried;
-        if (uses != null) uses.claims.release();
     }
 }

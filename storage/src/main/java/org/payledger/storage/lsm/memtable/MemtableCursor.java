@@ -42,7 +42,7 @@ public final class MemtableCursor implements Cursor {
      * For a thread that has the time to sort the list now and then: one cursor on the keys that have been sorted, and one on the
      * newer ones. Choosing a window goes through every key, which would make a listing's time grow with their square.
      */
-    public static List<MemtableCursor> forView(Changes rows, long mark, byte[] from) {
+    public static List<Cursor> forView(Changes rows, long mark, byte[] from) {
         int[] sorted = rows.keys().mostlySorted(rows.count());
         MemtableCursor older = new MemtableCursor(rows, 0, mark, from);
         older.whole = true;
@@ -61,35 +61,17 @@ public final class MemtableCursor implements Cursor {
 
     @Override
     public @Nullable Row next() {
-        while (advance()) {
+        while (true) {
+            while (index == window.length) {
+                if (whole) return null;
+                widen();
+            }
+            if (index >= loaded) prefetch();
+            lastAddress = window[index++];
             if (!entries.readValue(lastAddress, mark, row)) continue;
             entries.readKey(lastAddress, row);
             return row;
         }
-        return null;
-    }
-
-    /** The next row whose entry is flagged, perhaps without its value. */
-    @Nullable
-    Row nextFlaggedKey() {
-        while (advance()) {
-            if (!entries.isFlagged(lastAddress)
-                    || (mark != UndoLog.LATEST && !entries.readValue(lastAddress, mark, row)))
-                continue;
-            entries.readKey(lastAddress, row);
-            return row;
-        }
-        return null;
-    }
-
-    private boolean advance() {
-        while (index == window.length) {
-            if (whole) return false;
-            widen();
-        }
-        if (index >= loaded) prefetch();
-        lastAddress = window[index++];
-        return true;
     }
 
     private void prefetch() {

@@ -2,8 +2,6 @@ package org.payledger.storage.lsm.run;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import org.payledger.ledger.model.Hashes;
-import org.payledger.ledger.store.Table;
 import org.payledger.storage.lsm.bytes.Bytes;
 
 /** A key that is being looked for or written, with what each layer would otherwise work out again. It is reused. */
@@ -13,9 +11,8 @@ public final class Probe {
      *
      * @param secret an odd number
      * @param prefixBits the bits of a tag that only the key's prefix decides
-     * @param byHead whether a claim's head alone decides its tag, so that its use can find it
      */
-    public record Placing(Hasher64 hasher, long secret, int prefixBits, boolean byHead) {
+    public record Placing(Hasher64 hasher, long secret, int prefixBits) {
         /** These choose a page of the index, so the results of one moment's claims share theirs. */
         private static final int PAGE_BITS = -1 << 20;
 
@@ -24,19 +21,9 @@ public final class Probe {
             boolean text = shape.use() == Shape.Use.REWRITTEN || shape.use() == Shape.Use.RANGES
                     || shape.use() == Shape.Use.PERIODIC;
             return new Placing(text ? Hashing.xxh3_64(secret * secret) : Bytes.HASHER, secret,
-                    shape.use() == Shape.Use.TIMED ? PAGE_BITS : 0, shape.name().equals(Table.CLAIMS.name()));
-        }
-
-        public int tagOfHead(byte[] bytes, int offset) {
-            long rest = Bytes.getWord(bytes, offset + HEAD_BYTES - Long.BYTES);
-            return (int) (((Hashes.mix(Bytes.getWord(bytes, offset)) + rest) * secret) >>> Integer.SIZE);
+                    shape.use() == Shape.Use.TIMED ? PAGE_BITS : 0);
         }
     }
-
-    /** A claim's key is a slot and a digest. */
-    public static final int CLAIM_BYTES = 18;
-    /** Its <b>head</b> is the slot and half of the digest. */
-    public static final int HEAD_BYTES = 10;
 
     /** Whether {@link #hash} is also the hash that filters use. */
     public final boolean hashSuitsFilters;
@@ -51,11 +38,9 @@ public final class Probe {
     private final Hasher64 hasher;
     private final long secret;
     private final int prefixBits;
-    private final Placing placing;
 
     @SuppressWarnings("ReferenceEquality")
     public Probe(Placing placing) {
-        this.placing = placing;
         hasher = placing.hasher;
         secret = placing.secret;
         prefixBits = placing.prefixBits;
@@ -77,9 +62,7 @@ public final class Probe {
 
     public Probe hashed() {
         hash = hasher.hashBytesToLong(bytes, offset, length);
-        tag = placing.byHead && length == CLAIM_BYTES
-                ? placing.tagOfHead(bytes, offset)
-                : (scramble(hash) & ~prefixBits) | (scramble(prefix) & prefixBits);
+        tag = (scramble(hash) & ~prefixBits) | (scramble(prefix) & prefixBits);
         return this;
     }
 

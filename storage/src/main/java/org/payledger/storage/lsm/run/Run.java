@@ -26,7 +26,6 @@ public final class Run extends Counted {
     /** Of its rows' terms, once it has been {@linkplain RunSum read back}. */
     public volatile OptionalLong sum = OptionalLong.empty();
     private final Outline outline;
-    private @Nullable SharedFilter shared;
     private final Consumer<Run> whenUnused;
 
     public Run(RunFile file, RunInfo info, Outline outline, PageCache pages, Consumer<Run> whenUnused) {
@@ -89,22 +88,6 @@ public final class Run extends Counted {
         return true;
     }
 
-    /** Call it before any tree takes the run, with a filter that has all its keys. */
-    public void share(SharedFilter with) {
-        with.retain();
-        shared = with;
-    }
-
-    /** Only a run of claims that this process has flushed can have one. */
-    public @Nullable SharedFilter shared() {
-        return shared;
-    }
-
-    /** Whether a filter that it shares shows that it lacks a key. */
-    public boolean isRuledOut(long hash) {
-        return shared != null && !shared.mayHold(hash);
-    }
-
     public boolean hasFilterInMemory() {
         return info.filterBytes() > 0 && filterRegion.isHeld();
     }
@@ -128,18 +111,6 @@ public final class Run extends Counted {
         return held;
     }
 
-    /** The same for those of the keys that are wanted, which is quicker if they are few. */
-    public long mayHoldAmong(long wanted, long[] prefixes, long[] hashes, int count, long[] scratch) {
-        if (Long.bitCount(wanted) > count / 4 || !filterRegion.isHeld())
-            return wanted & mayHold(prefixes, hashes, count, scratch);
-        long held = 0;
-        for (long left = wanted; left != 0; left &= left - 1) {
-            int key = Long.numberOfTrailingZeros(left);
-            if (mayHold(prefixes[key], hashes[key])) held |= 1L << key;
-        }
-        return held;
-    }
-
     public Cursor cursor(byte[] from, BlockCache.Access cache) {
         RunCursor cursor = new RunCursor(this, cache);
         cursor.seek(from, from.length, Bytes.prefix(from, 0, from.length));
@@ -153,7 +124,6 @@ public final class Run extends Counted {
 
     @Override
     protected void dispose() {
-        if (shared != null) shared.release();
         whenUnused.accept(this);
     }
 

@@ -33,8 +33,6 @@ public final class RunSum {
     private boolean isIndexed() {
         if (row.block() == block && !row.endsBlock()) return true;
         block = row.block();
-        // This also samples any filter that the run shares.
-        if (run.isRuledOut(Bytes.hash(row.key, 0, row.keyLength))) return false;
         return run.spans(row.prefix()) && run.index.blockOf(row.key, row.keyLength, row.prefix()) == block;
     }
 }

@@ -44,7 +44,6 @@ public final class RunWriter implements AutoCloseable {
     private final Filter.Builder filter;
     private final BlockIndex.Builder index = new BlockIndex.Builder();
     private final @Nullable ZstdCompressCtx compressor;
-    private @Nullable SharedFilter shared;
     private byte[] block = Bytes.NONE;
     private byte[] compressed = Bytes.NONE;
     private int blockLength;
@@ -80,11 +79,6 @@ public final class RunWriter implements AutoCloseable {
         }
     }
 
-    /** Has every key added to another filter too. */
-    public void alsoFill(SharedFilter other) {
-        shared = other;
-    }
-
     /** Rows come in ascending key order. */
     public void add(Row row) throws IOException {
         int common = Arrays.mismatch(lastKey, 0, lastKeyLength, row.key, row.keyOffset, row.keyOffset + row.keyLength);
@@ -103,14 +97,8 @@ public final class RunWriter implements AutoCloseable {
         lastKeyLength = row.keyLength;
         lastValueLength = row.valueLength;
         rows++;
-        if (layout.filterBits() > 0 || shared != null) addToFilters(row);
+        if (layout.filterBits() > 0) filter.add(row.prefix(), Bytes.hash(row.key, row.keyOffset, row.keyLength));
         if (blockLength >= layout.blockBytes()) endBlock();
-    }
-
-    private void addToFilters(Row row) throws IOException {
-        long hash = Bytes.hash(row.key, row.keyOffset, row.keyLength);
-        if (layout.filterBits() > 0) filter.add(row.prefix(), hash);
-        if (shared != null) shared.add(hash);
     }
 
     /**
@@ -180,7 +168,6 @@ public final class RunWriter implements AutoCloseable {
     public RunInfo finish(long newestMicros) throws IOException {
         if (rows == 0) return null;
         if (blockLength > 0) endBlock();
-        if (shared != null) shared.addWaiting();
         CheckedOutputStream trailer = new CheckedOutputStream(out, new CRC32C());
         long filterBytes = filter.writeTo(trailer);
         long indexBytes = index.writeTo(trailer);
