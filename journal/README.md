@@ -176,6 +176,6 @@ its test. Those that are still open say so.
 | [Sharing the cluster between API keys](fair-keys.md) | A key's batches give way while another writes |
 | [Leaving a processor that has become slow](slower-processors.md) | A second, quick measure beside the median of 15 s |
 | [Cheaper account rows](account-rows.md) | Rows change where they were found, and the audit notes each once a round |
-| [Cheaper claims and uses](cheaper-keys.md) | A use is a flag on its claim until the flush, and young runs share a filter |
+| [Cheaper claims and uses](cheaper-keys.md) | Flags for uses and a shared filter gained too little, and were taken out |
 | [The fewest hops](fewest-hops.md) | A call goes straight to its leader while both ends have room for packets |
 | [Moving in](moving-in.md) | The ledger is built offline, and the nodes start at the cut-over |

@@ -1,7 +1,8 @@
 # Cheaper claims and uses
 
-**Outcome:** a use is a flag on its claim until the flush, and young runs of claims share a filter. Together they save about 4% of a
-replayed leader's CPU for batched payments, and 6% for the mix. No file, rule or digest changed. No gain has been shown on real nodes.
+**Outcome: built, and taken out again in 221866df.** A use was a flag on its claim until the flush, and young runs of claims shared a filter. Together they saved about 4% of a
+replayed leader's CPU for batched payments, and 6% for the mix, but showed no gain on real nodes. `EarlyReadsTest` also failed with them: with too little memory for filters,
+an entry that had been read on receipt still needed the disk. That was not traced.
 
 ## The problem
 
