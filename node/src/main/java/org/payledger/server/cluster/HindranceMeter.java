@@ -84,7 +84,7 @@ public final class HindranceMeter {
     private long excessNanos;
     private long sampledNanos;
     private int shortWaitsLeft;
-    private boolean warned;
+    private long warnsAtNanos = HARMFUL_NANOS / 2;
     private long harmEndsNanos;
     private long usedNanos;
     private long wantedNanos;
@@ -94,7 +94,7 @@ public final class HindranceMeter {
      * Make it on the loop.
      *
      * @param writeNanos how long the quickest recent write of a log took
-     * @param whenWarned runs as stalls get halfway to doing harm
+     * @param whenWarned runs as stalls get halfway to doing harm, and again with each eighth of the way
      * @param whenHarmed runs as they begin to
      */
     HindranceMeter(Loop loop, Core core, LongSupplier writeNanos, Runnable whenWarned, Runnable whenHarmed) {
@@ -155,9 +155,12 @@ public final class HindranceMeter {
         hindrance = new Hindrance(Math.max(worstPercent, presentPercent),
                 writes.with((int) NANOSECONDS.toMillis(writeNanos.getAsLong()), sampledNanos),
                 harmEndsNanos - sampledNanos > 0);
-        boolean wasWarned = warned;
-        warned = excessNanos > (warned ? 0 : HARMFUL_NANOS / 2);
-        if (warned && !wasWarned && !harmed) whenWarned.run();
+        if (excessNanos == 0) warnsAtNanos = HARMFUL_NANOS / 2;
+        if (excessNanos > warnsAtNanos) {
+            boolean isNews = warnsAtNanos == HARMFUL_NANOS / 2 || !harms;
+            warnsAtNanos = excessNanos + HARMFUL_NANOS / 8;
+            if (isNews && !harmed) whenWarned.run();
+        }
         if (hindrance.stallsHarm() && !harmed) whenHarmed.run();
     }
 }
