@@ -178,4 +178,5 @@ its test. Those that are still open say so.
 | [Cheaper account rows](account-rows.md) | Rows change where they were found, and the audit notes each once a round |
 | [Cheaper claims and uses](cheaper-keys.md) | Flags for uses and a shared filter gained too little, and were taken out |
 | [The fewest hops](fewest-hops.md) | A call goes straight to its leader while both ends have room for packets |
+| [One fsync](one-fsync.md) | Answering once a majority and one more have the entry cuts the median by a fifth. It is still a patch |
 | [Moving in](moving-in.md) | The ledger is built offline, and the nodes start at the cut-over |

@@ -982,3 +982,5 @@ Models that wrote none of these changes read them, except where a row says other
 | `AccessTest` | It asks `can-stop` before each kill, where `cluster wait` had passed too early | As the reader proposed |
 | `ProofTest`, `DamagedStoreTest`, `DownloadTest`, `EvictedHistoryTest` and the store's `Model` | Their set-up follows new interfaces | As strict |
 | The audit's tests of notes | One overflows the notes with holds, and one checks a further round | Not read by another |
+| The invariant "A store keeps its proof" | It excuses a shard with a copy from the archive, and one test's planted finding | A reader found a wider excuse, which was narrowed to this. Nobody read the result |
+| `Plan.logRoomBytes` | Only seeds from 100,000,000,000 keep old log | As the reader proposed, since half of the earlier seeds had stopped making copies |
