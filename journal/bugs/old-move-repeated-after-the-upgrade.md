@@ -5,8 +5,13 @@ and with another history none in 6 of 48. The old file had no generation, so the
 
 Such a file now gets a generation, by its compare-and-set, before any notice of its old move is repeated (`StripeMovesTest.aRepeatOfAnEditFromBeforeVersion8UndoesNoLaterMove`).
 
-A second tester found that a move which 0.7.0 had left unfinished was overwritten by the next edit, so that its first key never heard of it. Such a move is now finished before any
-event is read (`StripeNamesTest.suchAMoveIsFinishedBeforeTheNextEditIsFollowed`).
+A second tester found that a move which 0.7.0 had left unfinished was overwritten by the next edit, so that its first key never heard of it
+(`StripeNamesTest.suchAMoveIsFinishedBeforeTheNextEditIsFollowed`). The first fix finished such a move before any event was read. That was wrong: if the first key had
+paid by then, finishing failed its payment for good, even if the event in hand returned the label to it. It showed in 28 of 120 tries that aimed at it.
 
-**One case is still open, and that second fix caused it.** It showed in 28 of 120 tries that aimed at it, and in none before. Undoing the fix would bring back the second confirmation. If the first key pays before such a move is finished, finishing it fails that payment for good, even if the event in hand
-returns the label to it. The charge then confirms no payment. The likely fix is to take the move back when its departure is applied, if the new name has been told nothing.
+Such a file is now turned back into a move that is still to be decided, and the first key's shard decides it as it does any other. The charge stays if that key's payment
+has it, unless the old move has already failed that payment. The second key may have been told, if a forced quorum lost the failure, so it gets a departure too, and the
+charge stays only if that is accepted. `StripeMovesTest.aMoveThatWasCutOffBeforeVersion8FailsNoPayment` cuts the old move off after each of its frames.
+
+A move to a payment that existed already is not taken back, since the save of the file also confirmed that payment. If the first key then paid, both have the charge, and
+the first fails, as it did in 0.7.0.

@@ -32,13 +32,8 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
         for (int attempt = 0; attempt < Docket.ATTEMPTS; attempt++) {
             OpenFile opened = files.open(ledger, event, sighting.charge());
             ChargeFile file = opened.file;
-            if (file.moves.target() != null) {
-                new Naming(ledger, file).decideMove(event);
+            if (new Naming(ledger, file).advanceMove(event)) {
                 opened.save();
-                continue;
-            }
-            if (file.moves.isUnfinished() && ledger.gateway().clusterVersion() >= Gateway.VERSION_8) {
-                agrees &= finishOldMove(opened);
                 continue;
             }
             if (file.name != null && file.lacksPayment()) docket().takeWaiting(file);
@@ -61,7 +56,6 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
             agrees &= lookUp(file, naming, sighting);
             if (opened.mayHaveGoneBack() && (file.hasUnsentRelease() || !file.labels.astray().isEmpty()))
                 new Recollection(ledger, naming, file).recallSent();
-            naming.dateOldMove(event);
             boolean moving = file.moves.target() != null;
             List<Notice> notices = moving ? List.of() : file.send(version7);
             // Of two nodes that have asked Stripe at once, the second to save must ask again.
@@ -88,17 +82,6 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
             return agrees && complaints.isEmpty() ? result : Result.EXCEPTION;
         }
         throw Docket.contended();
-    }
-
-    /** A move that was cut off before version 8 comes first, since the event in hand may begin another. */
-    private boolean finishOldMove(OpenFile opened) {
-        Naming naming = new Naming(ledger, opened.file);
-        naming.dateOldMove(event);
-        if (!opened.save()) return true;
-        boolean agrees = naming.finishMove(event, true,
-                () -> opened.save(opened.file.stored(), List.of(), true) != Saving.OVERTAKEN);
-        opened.save();
-        return agrees;
     }
 
     /** Call it once the file is saved. A notification that has come since the search may have found nothing waiting. */

@@ -13,6 +13,7 @@ import org.payledger.ledger.gateway.notices.Delivery;
 import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Charge;
+import org.payledger.ledger.model.Facts;
 import org.payledger.ledger.model.Ids;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Outcome;
@@ -30,6 +31,8 @@ import tools.jackson.databind.JsonNode;
  * that name means no payment. A card's hold counts as its capture, unless it has ended with none. Its calls block.
  */
 final class Naming {
+    private static final String MOVED = "; it follows that one, and has failed for any payment that the first key makes";
+
     private final BackgroundGateway ledger;
     private final Ids ids;
     private final ChargeFile file;
@@ -139,26 +142,53 @@ final class Naming {
         return isFilesSale(payment) || isCorrected(label, payment);
     }
 
-    /**
-     * Has the shard of the charge's key decide a move that was saved. The charge leaves once its departure waits under that key,
-     * or the key's payment will take nothing of it. Otherwise it stays. Any node may ask, and each gets the same answer.
-     */
-    void decideMove(Envelope event) {
-        PaymentName key = Objects.requireNonNull(file.name);
-        PaymentName target = Objects.requireNonNull(file.moves.target());
-        if (depart(key) != Delivery.PARKED) {
-            file.moves = file.moves.towards(null, now());
-            return;
+    /** Takes the next step of a move that was saved, and returns whether there was one. The file must then be saved and read again. */
+    boolean advanceMove(Envelope event) {
+        Moves moves = file.moves;
+        if (moves.target() != null) {
+            decideMove(moves.target(), event);
+        } else if (hasGenerations() && moves.isUnfinished() && file.payment.isEmpty()) {
+            // It was cut off before version 8, and begins again as any move does now.
+            file.moves = moves.towards(file.name, now());
+            file.name = new PaymentName(moves.leftKey(), true);
+        } else if (hasGenerations() && moves.generation() == null && moves.isUnfinishedAt(event)) {
+            // Without a generation, a slow node's repeat of an old move would count as later than a new one.
+            file.moves = moves.towards(null, now());
+        } else {
+            return false;
         }
-        file.moves = file.moves.withNoticesUnder(key.text()).finishedBy(event);
-        moveTo(target, resolve(target, file.state.created()));
-        file.vouched |= !target.byKey() && !file.payment.isEmpty();
+        return true;
     }
 
-    /** Call it before the file is saved. Without a generation, a slow node's repeat of an old move would count as later than a new one. */
-    void dateOldMove(Envelope event) {
-        if (file.moves.generation() == null && hasGenerations() && file.moves.isUnfinishedAt(event))
-            file.moves = file.moves.towards(null, now());
+    /**
+     * Has the shard of the charge's key decide a move. The charge leaves once its departure waits under that key, or the key's
+     * payment will take nothing of it. Otherwise it stays. Any node may ask, and each gets the same answer.
+     */
+    private void decideMove(PaymentName target, Envelope event) {
+        PaymentName key = Objects.requireNonNull(file.name);
+        boolean isOld = file.moves.isUnfinished() && file.moves.leftKey().equals(key.text());
+        if (isOld ? !takesBack(key, target) : depart(key) == Delivery.PARKED) {
+            file.moves = file.moves.withNoticesUnder(key.text()).finishedBy(event);
+            moveTo(target, resolve(target, file.state.created()));
+            file.vouched |= !target.byKey() && !file.payment.isEmpty();
+            return;
+        }
+        if (isOld) {
+            ledger.call(gateway -> gateway.withdraw(Case.Kind.CONTRADICTION, file.id, rivalry(key, target) + MOVED))
+                    .join();
+            file.moves = file.moves.withNoticesUnder("");
+        }
+        file.moves = file.moves.towards(null, now());
+    }
+
+    /**
+     * Whether the charge stays with a key that it began to leave before version 8. That may have failed the key's payment, and told
+     * the target, which must therefore let the charge go.
+     */
+    private boolean takesBack(PaymentName key, PaymentName target) {
+        return !isRefusedKey(key) && depart(key) == Delivery.APPLIED
+                && sale(resolve(key, Long.MAX_VALUE)).filter(Naming::hasFailed).isEmpty()
+                && (!target.byKey() || isRefusedKey(target) || depart(target) != Delivery.APPLIED);
     }
 
     /**
@@ -172,8 +202,7 @@ final class Naming {
         if (!file.moves.isUnfinishedAt(event)) return true;
         var left = new PaymentName(file.moves.leftKey(), true);
         PaymentName name = Objects.requireNonNull(file.name);
-        contradict(left, name,
-                "; it follows that one, and has failed for any payment that the first key makes");
+        contradict(left, name, MOVED);
         if (!left.equals(name) && !madeBy(left, file.payment) && !isRefusedKey(left) && mustFail(left, isCurrent)) {
             deliver(left,
                     file.failureUnderLeftKey(version7 ? new Charge.Move(file.moves.timeAfter(now()), true) : null));
@@ -454,6 +483,10 @@ final class Naming {
     /** Whether a sale is a hold that will never be captured. */
     private static boolean hasEnded(Tracked sale) {
         return sale.sequel() instanceof Sequel.Released;
+    }
+
+    private static boolean hasFailed(Tracked sale) {
+        return sale.view().totals().status() == Facts.Status.FAILED;
     }
 
     private static boolean isCardHold(Tracked found) {

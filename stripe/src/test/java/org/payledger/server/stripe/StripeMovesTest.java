@@ -7,18 +7,24 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.state.RuleVersion;
+import org.payledger.server.api.Notification;
 
 /**
  * A charge's label leaves an unpaid key while a second node has one of its events in hand. That node is paused before
@@ -55,6 +61,10 @@ class StripeMovesTest extends StripeScript {
 
         void pay(String key) {
             rig.payByCard(key, AMOUNT);
+        }
+
+        OpenFile open() {
+            return new ChargeFiles().open(rig.background, "", sale.charge.getId());
         }
 
         List<String> states() {
@@ -186,13 +196,137 @@ class StripeMovesTest extends StripeScript {
         }
     }
 
+    /** Runs a script for each frame after which a move can be cut off before version 8. It gets the edit. */
+    private void atEveryOldCut(Consumer<Race> beforeUpgrade, BiConsumer<Race, List<Event>> script)
+            throws IOException, InterruptedException {
+        restart(true, false, RuleVersion.V0_7);
+        rig.ledger.announce(RuleVersion.V0_7.number());
+        Map<Race, List<Event>> edits = new LinkedHashMap<>();
+        for (int frames = 0;; frames++) {
+            var race = new Race(frames);
+            List<Event> edit = race.label(race.second);
+            rig.ledger.refuseAfter(frames);
+            String answer = rig.send(edit).getFirst();
+            rig.ledger.refuseAfter(Long.MAX_VALUE);
+            beforeUpgrade.accept(race);
+            edits.put(race, edit);
+            if (answer.startsWith("20")) break;
+        }
+        assertThat(edits).hasSizeGreaterThan(4);
+        rig.finalizeUpgrade();
+        edits.forEach(script);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void aMoveThatWasCutOffBeforeVersion8FailsNoPayment(boolean paidBeforeUpgrade, boolean labelReturns)
+            throws IOException, InterruptedException {
+        atEveryOldCut(race -> {
+            if (paidBeforeUpgrade) race.pay(race.first);
+        }, (race, edit) -> {
+            race.pay(race.first);
+            if (labelReturns) rig.send(race.label(race.first));
+            rig.send(edit);
+            race.pay(race.second);
+            rig.send(race.refund());
+            assertThat(race.states()).as(race.first).containsExactlyInAnyOrder("pending 500", "succeeded 400");
+            if (labelReturns) assertThat(rig.state(race.first)).as(race.first).isEqualTo("succeeded 400");
+        });
+    }
+
+    @Test
+    void norAHold() throws IOException, InterruptedException {
+        atEveryOldCut(_ -> {}, (race, edit) -> {
+            String hold = rig.hold(race.first, AMOUNT);
+            rig.send(race.label(race.first));
+            rig.send(edit);
+            race.pay(race.second);
+            rig.capture(hold, "capture-" + race.first, AMOUNT);
+            assertThat(List.of(rig.available(race.first), rig.available(race.second))).as(race.first)
+                    .containsExactly(AMOUNT, 0L);
+        });
+    }
+
+    /** The file shows a move that was cut off before version 8, just after it was saved. */
+    private Race cutOffOldMove(int number) throws IOException, InterruptedException {
+        restart(true, false, RuleVersion.V0_7);
+        rig.ledger.announce(RuleVersion.V0_7.number());
+        var race = new Race(number);
+        race.label(race.second);
+        OpenFile opened = race.open();
+        opened.file.moves = opened.file.moves.withNoticesUnder(race.first).leaving(new PaymentName(race.first, true));
+        opened.file.name = new PaymentName(race.second, true);
+        assertThat(opened.save()).isTrue();
+        return race;
+    }
+
+    private void tell(String key, Notice notice) {
+        rig.background.call(new Notification(key, true, notice)::deliver).join();
+    }
+
+    @Test
+    void suchAMoveIsDecidedOnceThoughANodeIsPaused() throws IOException, InterruptedException {
+        boolean paused = true;
+        for (int calls = 0; paused; calls++) {
+            Race race = cutOffOldMove(calls);
+            rig.finalizeUpgrade();
+            paused = rig.sendPausing(race.refund().getFirst(), calls, () -> {
+                race.pay(race.first);
+                rig.send(race.label(race.first));
+            });
+            race.pay(race.first);
+            if (!paused) rig.send(race.label(race.first));
+            race.pay(race.second);
+            assertThat(race.states()).as(race.first).containsExactly("succeeded 400", "pending 500");
+        }
+    }
+
+    @Test
+    void suchAMoveThatIsTakenBackIsListedOnlyAsAContradiction() throws IOException, InterruptedException {
+        atEveryOldCut(_ -> {}, (race, edit) -> {
+            race.pay(race.first);
+            rig.send(edit);
+            boolean stays = rig.state(race.first).equals("succeeded 500");
+            assertThat(rig.exceptions().stream().map(Object::toString)
+                    .filter(listed -> listed.contains("belongs to " + race.first + ","))).as(race.first)
+                    .singleElement().matches(listed -> listed.contains("it follows that one") != stays);
+        });
+    }
+
+    @Test
+    void suchAMoveIsNotTakenBackToAPaymentThatItHasFailed() throws IOException, InterruptedException {
+        Race race = cutOffOldMove(0);
+        race.pay(race.first);
+        tell(race.first, race.open().file.failureUnderLeftKey(new Charge.Move(1, true)));
+        rig.finalizeUpgrade();
+        rig.send(race.refund());
+        race.pay(race.second);
+        assertThat(race.states()).containsExactly("failed 0", "succeeded 400");
+    }
+
+    /** As after a forced quorum of the first key's shard, which has lost the failure. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void suchAMoveConfirmsOnePaymentThoughBothKeysWereTold(boolean bothHavePaid)
+            throws IOException, InterruptedException {
+        Race race = cutOffOldMove(0);
+        race.open().file.send(true).forEach(notice -> tell(race.second, notice));
+        rig.finalizeUpgrade();
+        race.pay(race.first);
+        if (bothHavePaid) race.pay(race.second);
+        rig.send(race.refund());
+        race.pay(race.second);
+        assertThat(race.states()).isEqualTo(
+                bothHavePaid ? List.of("failed 0", "succeeded 400") : List.of("succeeded 400", "pending 500"));
+    }
+
     /** As after a forced quorum of the first key's shard, the file has moved and that key knows nothing of it. */
     @Test
     void aRepeatOfTheEditFailsAPaymentThatTookTheChargeSinceItsDepartureWasLost() {
         var race = new Race(0);
         race.pay(race.second);
         List<Event> edit = race.label(race.second);
-        OpenFile opened = new ChargeFiles().open(rig.background, "", race.sale.charge.getId());
+        OpenFile opened = race.open();
         opened.file.name = new PaymentName(race.second, true);
         opened.file.moves = opened.file.moves.towards(null, 1).withNoticesUnder(race.first)
                 .finishedBy(Envelope.of(StripeApi.read(edit.getFirst().toJson().getBytes(StandardCharsets.UTF_8))));
