@@ -1564,6 +1564,7 @@ components:
             webhook-timestamp: {type: string}
             webhook-signature: {type: string}
             stripe-signature: {type: string}
+            traceparent: {type: string, description: W3C Trace Context. A node logs it if the call is slow or fails.}
         body: {description: 'An object, or a string with its exact text. A signed body must be a string.'}
     StreamAnswer:
       type: object

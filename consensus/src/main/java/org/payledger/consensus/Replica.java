@@ -65,6 +65,8 @@ public interface Replica<A> {
     /** How long the quickest of its log's latest writes took, over a second or more. It is 0 until that is known. */
     long writeNanos();
 
+    ReplicaFigures figures();
+
     /** Cheap enough to call for every request. */
     ReplicaStatus status();
 

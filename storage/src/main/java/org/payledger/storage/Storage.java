@@ -51,6 +51,8 @@ public interface Storage {
      */
     DurableStore openWithWorkers(Path directory, Executor workers);
 
+    StorageWork work();
+
     /**
      * Reads all of one file in a checkpoint's directory. This call blocks.
      *

@@ -27,7 +27,8 @@ final class EvictedRowsTest {
 
     @Test
     void theFilesStopGrowingAndKeepEverythingAboveTheFloor() {
-        try (DurableStore store = Storage.create(8 << 20).open(directory.resolve("store"))) {
+        Storage storage = Storage.create(8 << 20);
+        try (DurableStore store = storage.open(directory.resolve("store"))) {
             List<Long> sizes = new ArrayList<>();
             for (int era = 0; era < 10; era++) {
                 writeEra(store);
@@ -36,6 +37,8 @@ final class EvictedRowsTest {
             }
             assertThat(sizes).allMatch(size -> size < 3 * sizes.getFirst());
             assertWhole(store, 9L * ERA);
+            assertThat(storage.work().flushedBytes()).isGreaterThan(sizes.getLast());
+            assertThat(storage.work().mergedBytes()).isPositive();
         }
     }
 

@@ -13,11 +13,13 @@ import org.payledger.consensus.AppliedLog;
 import org.payledger.consensus.ForceOrder;
 import org.payledger.consensus.Origin;
 import org.payledger.consensus.Replica;
+import org.payledger.consensus.ReplicaFigures;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.consensus.ReplicaStatus.Phase;
 import org.payledger.consensus.StateMachine;
 import org.payledger.consensus.core.Leader;
 import org.payledger.consensus.core.Lineage;
+import org.payledger.consensus.core.Trust;
 import org.payledger.consensus.log.DiskFreshnessMarker;
 import org.payledger.consensus.replica.Halt.Remedy;
 import org.payledger.consensus.replica.Opening.Plan;
@@ -57,6 +59,7 @@ final class LocalReplica<A> implements Replica<A> {
     private volatile Lineage lineage = Lineage.FIRST;
     private volatile Origin origin;
     private volatile long writeNanos;
+    private volatile ReplicaFigures figures = ReplicaFigures.NONE;
     private List<Integer> members = List.of();
     private Plan plan = new Plan.AsTheyAre();
     private volatile boolean closed;
@@ -183,6 +186,11 @@ final class LocalReplica<A> implements Replica<A> {
     @Override
     public long writeNanos() {
         return writeNanos;
+    }
+
+    @Override
+    public ReplicaFigures figures() {
+        return figures;
     }
 
     @Override
@@ -399,10 +407,21 @@ final class LocalReplica<A> implements Replica<A> {
         long now = clock.advance();
         repair.damage.failedRead.tend(now);
         writeNanos = run == null ? 0 : run.writer.quickestNanos();
+        figures = measure();
         board.holdsNothing = run != null && run.raft.log().last().index() == 0;
         if (run != null) tendRun(run, now);
         appliedLog.tend();
         if (!choresRunning && now >= choresAt) doChores(now);
+    }
+
+    /** Between two runs, the figures of the log are those of the last. */
+    private ReplicaFigures measure() {
+        WriteTotals written = site.written();
+        return run == null
+                ? new ReplicaFigures(figures.term(), /* sure= */ false, figures.lastIndex(), figures.commitIndex(),
+                        written.writes, written.nanos, written.bytes)
+                : new ReplicaFigures(run.raft.term(), run.raft.trust() == Trust.SURE, lastIndex(),
+                        run.raft.log().commit(), written.writes, written.nanos, written.bytes);
     }
 
     private void tendRun(Run<A> running, long now) {

@@ -51,7 +51,9 @@ final class LogWriter {
         }, () -> {
             endedAt = startedAt;
             startedAt = IDLE;
-            time(begunNanos, site.loop().nanoTime());
+            long endedNanos = site.loop().nanoTime();
+            time(begunNanos, endedNanos);
+            site.written().add(write.entries(), endedNanos - begunNanos);
             then.run();
         });
     }

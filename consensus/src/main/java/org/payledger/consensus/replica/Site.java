@@ -21,12 +21,12 @@ import org.payledger.runtime.Loop;
 /** What stays the same from one run of a replica to the next. */
 record Site(int group, ConsensusOptions options, Network network, Loop loop, int cores, DiskFreshnessMarker witness,
         Supplier<? extends Collection<Integer>> hint, Roster roster, SharedRoom room, Timing timing,
-        ReplicaDirectory directory) {
+        ReplicaDirectory directory, WriteTotals written) {
     Site(int group, ConsensusOptions options, Network network, Loop loop, int cores, DiskFreshnessMarker witness,
             Supplier<? extends Collection<Integer>> hint, Roster roster, SharedRoom room) {
         this(group, options, network, loop, cores, witness, hint, roster, room,
                 new Timing(options.electionTimeout().toNanos(), options.benchAfter().toNanos(), roster::betterHeirs),
-                new ReplicaDirectory(options.directory(), group));
+                new ReplicaDirectory(options.directory(), group), new WriteTotals());
     }
 
     int self() {

@@ -1,6 +1,7 @@
 package org.payledger.server.process;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -160,7 +161,7 @@ public final class Server implements AutoCloseable {
                 () -> Neighbourhood.survey(maps.current().neighboursOf(config.node()), census)));
 
         var listener = new HttpServer.Listener(config.httpListen().resolve(), loops.forCallers(),
-                certificates.clients(), Limits.DEFAULT);
+                config.tls() == null ? null : () -> requireNonNull(certificates.clients()), Limits.DEFAULT);
         var balancers = Balancers.of(registry);
         var stalls = keep(new Stalls(first, node.cluster().gossip(), this::releaseCallers));
         api = keep(ApiServer.start(new ApiServer.Options(listener, loop -> node.gatewayOn(NettyLoop.of(loop)),

@@ -34,6 +34,11 @@ abstract class Answers extends CompletableFuture<Response> {
             }
 
             @Override
+            void keyReserved() {
+                request.noteKeyReserved();
+            }
+
+            @Override
             void startEcho(int item, Runnable start) {
                 request.expectRecords(1);
                 start.run();
@@ -42,6 +47,9 @@ abstract class Answers extends CompletableFuture<Response> {
     }
 
     abstract void set(int item, Answer answer);
+
+    /** The steps of a batch's items overlap, so they are not timed. */
+    void keyReserved() {}
 
     /** Starts an item whose answer repeats a stored record, and so may be far larger than it is, once there is room. */
     abstract void startEcho(int item, Runnable start);

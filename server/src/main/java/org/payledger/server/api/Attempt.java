@@ -24,6 +24,11 @@ record Attempt(Answers answers, int item, @Nullable Traffic traffic) implements 
     }
 
     @Override
+    public void keyReserved() {
+        answers.keyReserved();
+    }
+
+    @Override
     public void paid(Receipt receipt) {
         Ids ids = ids();
         answer(new Answer(201, false, answers.preference == Preference.MINIMAL

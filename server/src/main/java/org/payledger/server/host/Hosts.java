@@ -70,6 +70,7 @@ public final class Hosts implements Sightings {
     public Hosts(NodeDirectory directory, Consensus consensus, Storage storage, EntryClock clock,
             IntSupplier clusterVersion, Loops loops, DigestPeers digests, Prover prover, KeptSightings kept,
             MeterRegistry registry) {
+        WorkMeters.addStorage(registry, storage);
         this.kept = kept;
         this.prover = prover;
         this.clusterVersion = clusterVersion;
@@ -186,6 +187,7 @@ public final class Hosts implements Sightings {
         gauge(host, "paged.bytes", "Filters and indexes that are left on disk", it -> it.usage().pagedBytes());
         gauge(host, "resident.bytes", "Memory for the tables that are held whole", it -> it.usage().residentBytes());
         gauge(host, "buffer.bytes", "Memory for the store's recent writes", it -> it.usage().bufferBytes());
+        WorkMeters.addReplica(registry, METRICS, shard, host.replica());
         host.keepLogAfter(() -> logWanted.applyAsLong(shard));
         host.askWith(node -> sightingAsker.accept(node));
         recalled(host).ifPresent(host::recall);

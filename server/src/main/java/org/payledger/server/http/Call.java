@@ -14,7 +14,7 @@ final class Call implements Head {
     private static final Fields.Names FIELDS = new Fields.Names("id", "method", "path", "key", "headers", "body");
     private static final Fields.Names HEADERS = new Fields.Names("prefer", "webhook-id", "webhook-timestamp",
             "webhook-signature",
-            "stripe-signature");
+            "stripe-signature", "traceparent");
     private static final int LEADING_BYTES = 32;
     private static final Pattern LEADING_ID = Pattern.compile("\\{ ?\"id\": ?([0-9]{1,16}),");
 

@@ -318,7 +318,7 @@ final class Connection implements Transport.Receiver {
         int bytes = writer.bodyLength();
         exchange.answered = true;
         if (status == TOO_MANY_REQUESTS) exchange.countRefusal();
-        exchange.endpoint.record(status, loop.nowNanos() - exchange.startNanos());
+        exchange.record(status);
         if (exchange.isVersion10 && writer.rest() != null) exchange.keepAlive = false;
         intake.answered(exchange);
         exchange.release();

@@ -64,6 +64,9 @@ final class Exchange implements Request, Admission.Waiter, BiConsumer<Response, 
     Exchange later;
 
     private final long startNanos;
+    private long handledNanos = RequestLog.NEVER;
+    private long keyReservedNanos = RequestLog.NEVER;
+    private String traceparent = "";
     /** Its key's share, once it has started. */
     private @Nullable Share share;
     private @Nullable Head head;
@@ -340,14 +343,40 @@ final class Exchange implements Request, Admission.Waiter, BiConsumer<Response, 
 
     void handle() {
         connection.loop.countRequest();
+        handledNanos = connection.loop.nowNanos();
         CompletableFuture<Response> answer;
         try {
+            traceparent = head().listHeader(Header.TRACEPARENT);
             answer = endpoint.route().handler().handle(this);
         } catch (RuntimeException failure) {
             answer = CompletableFuture.failedFuture(failure);
         }
         release();
         answer.whenComplete(this);
+    }
+
+    @Override
+    public void noteKeyReserved() {
+        keyReservedNanos = connection.loop.readClock();
+    }
+
+    /** Counts its answer in the meters, and logs one that is slow or a failure. */
+    void record(int status) {
+        long nowNanos = connection.loop.nowNanos();
+        endpoint.record(status, nowNanos - startNanos);
+        RequestLog log = connection.loop.log();
+        if (!RequestLog.isNotable(lane, status, nowNanos - startNanos) || !log.admits(nowNanos)) return;
+        log.write(endpoint.route().toString(), status, head == null ? traceparent : unstartedTrace(head),
+                new RequestLog.Steps(startNanos, handledNanos, keyReservedNanos, nowNanos));
+    }
+
+    private static String unstartedTrace(Head head) {
+        try {
+            return head.listHeader(Header.TRACEPARENT);
+        } catch (Problem _) {
+            // A call in a stream has given something other than a string.
+            return "";
+        }
     }
 
     /** Lets go of the bytes that it arrived in. */

@@ -12,7 +12,7 @@ public enum Header {
     HOST("Host"), CONTENT_LENGTH("Content-Length"), TRANSFER_ENCODING("Transfer-Encoding"), CONNECTION("Connection"),
     EXPECT("Expect"), AUTHORIZATION("Authorization"), IDEMPOTENCY_KEY("Idempotency-Key"), PREFER("Prefer"),
     WEBHOOK_ID("webhook-id"), WEBHOOK_TIMESTAMP("webhook-timestamp"), WEBHOOK_SIGNATURE("webhook-signature"),
-    STRIPE_SIGNATURE("Stripe-Signature");
+    STRIPE_SIGNATURE("Stripe-Signature"), TRACEPARENT("traceparent");
 
     static final int COUNT = values().length;
     private static final int LONGEST = 17;

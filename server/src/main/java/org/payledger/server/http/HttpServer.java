@@ -22,6 +22,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Gateway;
@@ -33,9 +34,10 @@ public final class HttpServer implements AutoCloseable {
      * Where and how to listen.
      *
      * @param loops NIO event loops, over which the connections are spread, as far as the memory goes
-     * @param tls null for plain text
+     * @param tls gives that of each new connection, and is null for plain text
      */
-    public record Listener(InetSocketAddress address, EventLoopGroup loops, @Nullable SslContext tls, Limits limits) {}
+    public record Listener(InetSocketAddress address, EventLoopGroup loops, @Nullable Supplier<SslContext> tls,
+            Limits limits) {}
 
     private static final int LINGER_MILLIS = 500;
     private static final int DRAIN_MILLIS = 5_000;
@@ -122,7 +124,7 @@ public final class HttpServer implements AutoCloseable {
                 () -> acceptor.closed(channel, loop.eventLoop()));
         Connection connection = new Connection(listener.tls() == null
                 ? socket
-                : new TlsSocket(socket, listener.tls().newEngine(ByteBufAllocator.DEFAULT),
+                : new TlsSocket(socket, listener.tls().get().newEngine(ByteBufAllocator.DEFAULT),
                         sharedByTls.computeIfAbsent(loop, _ -> new TlsSocket.Shared(loop.eventLoop(), handshakes))),
                 loop, router);
         if (acceptor.isOverLimit() && !loop.occupancy().closeOne(System.nanoTime())) {

@@ -12,6 +12,7 @@ import java.util.Queue;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.server.fairness.Shares;
 import org.payledger.server.fairness.Usage;
+import org.slf4j.LoggerFactory;
 
 /**
  * What the connections of one event loop share. Parsing, starting and answering are done in <b>turns</b>, each a few
@@ -36,6 +37,7 @@ final class Loop {
     private final Shares shares;
     private final ByteBuffer input = ByteBuffer.allocateDirect(Socket.READ_BYTES);
     private final AnswerWriter writer = new AnswerWriter();
+    private final RequestLog log = new RequestLog(LoggerFactory.getLogger(RequestLog.class)::info);
     private final Occupancy occupancy;
     private final Admission[] lanes;
     /** Connections with something to parse or to send. */
@@ -98,6 +100,10 @@ final class Loop {
 
     AnswerWriter writer() {
         return writer;
+    }
+
+    RequestLog log() {
+        return log;
     }
 
     long readClock() {

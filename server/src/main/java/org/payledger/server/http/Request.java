@@ -80,6 +80,9 @@ public sealed interface Request permits Exchange {
     /** When the request's head arrived, by {@link System#nanoTime}. */
     long startNanos();
 
+    /** Says, for the log of slow requests, that its idempotency key has been reserved. To be called on the event loop. */
+    void noteKeyReserved();
+
     /** The event loop's gateway, to be called on that loop alone. */
     Gateway gateway();
 

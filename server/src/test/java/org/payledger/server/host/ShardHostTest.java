@@ -22,6 +22,7 @@ import org.payledger.codec.Encoder;
 import org.payledger.consensus.AppliedLog;
 import org.payledger.consensus.Origin;
 import org.payledger.consensus.Replica;
+import org.payledger.consensus.ReplicaFigures;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.consensus.StateMachine;
 import org.payledger.ledger.gateway.calls.Futures;
@@ -268,6 +269,11 @@ class ShardHostTest {
         @Override
         public long writeNanos() {
             return 0;
+        }
+
+        @Override
+        public ReplicaFigures figures() {
+            return ReplicaFigures.NONE;
         }
 
         @Override

@@ -55,6 +55,7 @@ final class Flush implements Job {
             if (!isCopied || !draft.finish(newestMicros)) return 0;
         }
         judge(draft.excessOver(sum));
+        tree.storage.flushedBytes.addAndGet(draft.fileBytes());
         tree.flushed(draft.run(), kind);
         return Workers.DONE;
     }

@@ -367,6 +367,7 @@ final class Forest {
         boolean behind = holdsMoreThan(HURRIED_SHARES);
         upkeep.ordered.setHurried(behind);
         if (!behind || !holdsMoreThan(BACKLOG_SHARES)) return true;
+        storage.stalls.incrementAndGet();
         backlog.await(wake);
         // The reader's own layers may be what keeps memtables alive.
         layersHeld = false;

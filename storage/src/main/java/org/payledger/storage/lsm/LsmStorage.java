@@ -14,6 +14,7 @@ import org.payledger.runtime.Loop;
 import org.payledger.storage.DurableStore;
 import org.payledger.storage.MemoryLimits;
 import org.payledger.storage.Storage;
+import org.payledger.storage.StorageWork;
 import org.payledger.storage.lsm.memtable.ChunkPool;
 import org.payledger.storage.lsm.memtable.KeySort;
 import org.payledger.storage.lsm.run.IndexMemory;
@@ -42,6 +43,9 @@ public final class LsmStorage implements Storage {
     final AtomicInteger openStores = new AtomicInteger();
     /** How many are under way in all the stores. */
     final AtomicInteger merges = new AtomicInteger();
+    final AtomicLong flushedBytes = new AtomicLong();
+    final AtomicLong mergedBytes = new AtomicLong();
+    final AtomicLong stalls = new AtomicLong();
     /** See {@code Probe.Placing}. */
     final long secret;
 
@@ -140,6 +144,11 @@ public final class LsmStorage implements Storage {
     @Override
     public DurableStore openWithWorkers(Path directory, Executor workers) {
         return open(directory, Workers.on(workers), null);
+    }
+
+    @Override
+    public StorageWork work() {
+        return new StorageWork(flushedBytes.get(), mergedBytes.get(), merges.get(), stalls.get());
     }
 
     @Override

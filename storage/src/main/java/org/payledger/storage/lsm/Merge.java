@@ -89,6 +89,7 @@ final class Merge implements Job {
             tree.integrity.doubt();
             throw inputs.getFirst().file.damaged("its merge has other rows than went into it");
         }
+        tree.storage.mergedBytes.addAndGet(draft.fileBytes());
         tree.replace(inputs, draft.run());
         return Workers.DONE;
     }

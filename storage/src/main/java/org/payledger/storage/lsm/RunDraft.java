@@ -89,6 +89,11 @@ final class RunDraft implements AutoCloseable {
         return run;
     }
 
+    /** The size of its file, once it is finished. */
+    long fileBytes() {
+        return run == null ? 0 : run.info.fileBytes();
+    }
+
     @Override
     public void close() {
         if (run != null) run.release();

@@ -67,7 +67,7 @@ class HttpsTest {
                 new Class<?>[]{ShardPort.class}, InvocationHandler::invokeDefault);
         server = new HttpServer(
                 new HttpServer.Listener(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-                        loops.forCallers(), tls, Limits.DEFAULT),
+                        loops.forCallers(), () -> tls, Limits.DEFAULT),
                 new Routes().postLarge("/echo", Permission.PUBLIC,
                         request -> new Response(200, "text/plain", request.body()).now()),
                 _ -> new Gateway(noShards, LedgerRules.defaults(1), () -> SlotMap.even(1)), _ -> Permission.PUBLIC,

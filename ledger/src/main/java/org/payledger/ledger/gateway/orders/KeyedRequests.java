@@ -162,6 +162,7 @@ public final class KeyedRequests {
             } else if (kind == ReplyReader.Kind.CLAIMED && !claimed && invitation == null
                     && !calls.isOutdated(reply.shard(), since)) {
                 claimed = true;
+                submitter.keyReserved();
                 time = reply.time();
                 shard = reply.shard();
                 Calls.Outbox outbox = calls.outbox(shard, ShardPort.Access.FINISH);

@@ -14,6 +14,9 @@ public interface Submitter {
         return Actor.NONE;
     }
 
+    /** The key has been reserved, and the order now goes to another shard. Not every order is told. */
+    default void keyReserved() {}
+
     /** The usual end of a payment. */
     void paid(Receipt receipt);
 
