@@ -25,9 +25,12 @@ import org.payledger.server.host.ShardHost;
 import org.payledger.simulator.Simulation;
 import org.payledger.tools.chaos.load.Population;
 
-/** One replica forgets that a transfer was reversed. These nodes have no audit, so only their digests and answers can tell. */
+/**
+ * One replica forgets that a transfer was reversed. These nodes have no audit, so only their digests and answers can tell.
+ * {@code -Dsimulation.seed} gives a script another schedule.
+ */
 abstract class DivergenceScript {
-    final Simulation simulation = new Simulation(1);
+    final Simulation simulation = new Simulation(Long.getLong("simulation.seed", 1));
     final Diary diary = new Diary(simulation.scheduler(), _ -> {});
     final Cluster cluster = new Cluster(simulation, new Plan(3, 3, 1, 0, 1, false, 1 << 20, 1 << 20,
             Duration.ofMinutes(10), Duration.ofMinutes(10), false, new Population(3, 2, 1, 1, 2), Set.of(), 0, 0,

@@ -54,6 +54,19 @@ final class SoleSourceTest extends DivergenceScript {
         assertUnanswered(gateway -> gateway.balances(null, null, 100));
     }
 
+    /** The read is taken while no wrong row is known, and the check has ended by the time that the last follower answers. */
+    @Test
+    void aReadIsRefusedIfAWrongRowIsFoundWhileItWaitsForTheCopies() {
+        copyToBothFollowers();
+        cluster.ids().forEach(this::forget);
+        requireNonNull(cluster.machine((leader + 1) % 3).process()).starve(Duration.ofMillis(400));
+        var found = start(gateway -> gateway.find(transfer.id()));
+        cluster.scheduler.runFor(Duration.ofMillis(20));
+        host(leader).fitness().whenProved(() -> {});
+        cluster.demand("an outcome", found::isDone);
+        assertThat(found).isCompletedExceptionally();
+    }
+
     @Test
     void copiesThatShareAWrongRowDoNotComeToConfirmEachOther() {
         forget(leader);

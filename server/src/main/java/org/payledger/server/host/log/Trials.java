@@ -49,15 +49,41 @@ public final class Trials {
         this.wrongRows = wrongRows;
     }
 
-    /** Either refuses the caller or runs the task. */
-    public void offer(Frame frame, Caller caller, Runnable passed) {
-        offer(new Trial(frame, false, caller, passed));
+    /** Either refuses the caller or hands the task a caller to answer in its place. A sound replica does that at once. */
+    public void offerCommands(Frame frame, Caller caller, Consumer<Caller> passed) {
+        Caller guarded = untilNextFinding(caller);
+        if (wrongRows.get().isEmpty() && !replica.isDamaged()) passed.accept(guarded);
+        else
+            offer(new Trial(frame, false, caller, () -> passed.accept(guarded)));
     }
 
-    public void offerQueries(Frame frame, Caller caller, Runnable passed) {
-        if (onlyListsTies(frame)) passed.run();
+    /** As {@link #offerCommands}. */
+    public void offerQueries(Frame frame, Caller caller, Consumer<Caller> passed) {
+        Caller guarded = untilNextFinding(caller);
+        if (wrongRows.get().isEmpty() || onlyListsTies(frame)) passed.accept(guarded);
         else
-            offer(new Trial(frame, true, caller, passed));
+            offer(new Trial(frame, true, caller, () -> passed.accept(guarded)));
+    }
+
+    /**
+     * A frame is tried against the rows that were known to be wrong when it came. If another has been found by the time of its
+     * answer, it may have read that one, so it must come again.
+     */
+    private Caller untilNextFinding(Caller caller) {
+        int known = wrongRows.get().findings();
+        return new Caller() {
+            @Override
+            public void reply(byte[] frame) {
+                if (wrongRows.get().findings() == known) caller.reply(frame);
+                else
+                    caller.refuse(Refusal.NOT_LEADER);
+            }
+
+            @Override
+            public void refuse(Refusal why) {
+                caller.refuse(why);
+            }
+        };
     }
 
     /** A mending walks all the accounts, and the whole shard waits for it. What it then does with each is rehearsed. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.KeyHash;
@@ -33,6 +34,7 @@ public final class WrongRows {
 
     private final Map<Table, List<Range>> ranges = new ConcurrentHashMap<>();
     private final Set<Long> keys = ConcurrentHashMap.newKeySet();
+    private final AtomicInteger findings = new AtomicInteger();
 
     /** As much of a key's digest as the journal keeps, from the first half of it. */
     public static long keyOf(long digestHigh) {
@@ -51,9 +53,14 @@ public final class WrongRows {
         return ranges.isEmpty() && keys.isEmpty();
     }
 
+    /** A count that rises whenever a further row is known to be wrong. */
+    int findings() {
+        return findings.get();
+    }
+
     /** Adds the claim and the result of {@linkplain #keyOf a key}. Scans still pass them, since a mending must end. */
     public void addKey(long key) {
-        if (!doubtsEveryKey()) keys.add(key);
+        if (!doubtsEveryKey() && keys.add(key)) findings.incrementAndGet();
     }
 
     public boolean doubtsEveryKey() {
@@ -67,6 +74,7 @@ public final class WrongRows {
         ranges.put(table, known.size() < MOST_PER_TABLE
                 ? Stream.concat(known.stream(), Stream.of(range)).toList()
                 : List.of(startingWith(new byte[0])));
+        findings.incrementAndGet();
     }
 
     /** The same rows, except that reading or scanning past a wrong one throws {@link Met}. */
