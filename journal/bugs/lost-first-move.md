@@ -13,6 +13,9 @@ has lost its arrival has been forced, and tells the others as it mends.
 
 **Tests.** `LostFirstMoveTest.theEndOfTheResendingReachesTheNewShard`, and the seed.
 
-**What is left.** Reads of the whole ledger still go by slots, so they can [miss such a shard](../../docs/known-issues.md) on a node
-whose map is from before the move. A real node is that far behind only until gossip brings it a map, whereas the simulation's gateway may never
-get one. Naming forced shards in every status would close this, but it changes a reply that replicas compare, and would make feeds wait for a forced shard that has never had slots.
+**The rest of its kind.** Reads of the whole ledger went by slots too, so a trial balance on a node with an old map missed what such a shard had recorded. So did the archive's count of
+the shards that a restore needs. From cluster version 8, the count of shards in every status, trace, horizon and archived chunk includes those that the shard knows to have been forced.
+A forced shard records nothing until every shard in use has noted its forcing, so a reader that asks any of them learns of it (`LostFirstMoveTest.aTrialBalanceHasWhatTheNewShardRecorded`).
+
+The price is that such reads wait for a forced shard that has never had slots. We did not instead stop a shard without slots from recording: claims on other shards may already lead to it,
+and it may have records from an earlier release.

@@ -53,7 +53,7 @@ public record Coverage(int shard, List<Span> spans, List<Standing.Growth> growth
         return all;
     }
 
-    /** The time from which a restore needs a shard, since another may have given it slots; the greatest if none has. */
+    /** The time from which a restore needs a shard, since another knew of it; the greatest if none has. */
     static long neededFrom(List<Coverage> shards, int firstShards, int shard) {
         if (shard < firstShards) return 0;
         return shards.stream().limit(shard).flatMap(other -> other.growth.stream())

@@ -9,7 +9,8 @@ import org.payledger.codec.Since;
  *
  * @param openCases a count for each {@link Case.Kind}, by ordinal
  * @param parkedKeys how many keys have facts waiting for their payment
- * @param shardsKnown one more than the highest shard that it has exchanged slots with, or than the first shards
+ * @param shardsKnown one more than the highest shard that it has exchanged slots with or knows to have been forced, or than
+ *        the first shards
  * @param recordsToBackfill how many from before cluster version 5 it has yet to go through, or null if it is done
  * @param version the cluster version of its latest entry, or null before 5
  * @param hasRecordsToIndex true or null

@@ -111,10 +111,10 @@ final class Components {
         spans = new SubAccounts(rules, header, ownedSlots, book, postings, holds);
         mending = new AccountRecovery(header, ownedSlots, book, postings, spans);
         keys = new KeyBook(store, rules, header, ownedSlots);
-        horizons = new Horizons(header, ownedSlots, number < genesis.shards());
         fences = new Fences(store, header, keys);
         resending = new ResendingGate(store, header);
         lost = new LostClaims(store, header, ownedSlots, fences, new Registers(store));
+        horizons = new Horizons(header, ownedSlots, lost, number < genesis.shards());
         implied = new ImpliedClaims(ownedSlots, journal, keys, fences);
         overdue = new OverduePayments(store, rules, header, journal, cases);
         payments = new Payments(store, header, journal, postings, cases, overdue,
@@ -144,7 +144,7 @@ final class Components {
     ShardStatus status(boolean awaitsDate) {
         return new ShardStatus(header.clock, journal.lastPosition(), header.totals.list(),
                 header.openCases(),
-                header.parkedKeys, ownedSlots.shardsKnown(), backfill.recordsLeft(),
+                header.parkedKeys, lost.shardsKnown(), backfill.recordsLeft(),
                 header.statedVersion(), oldRecords.isUnderWay() ? true : null,
                 resending.isUnderWay() ? true : null, holds.stops.leaptMicros(), awaitsDate ? true : null);
     }

@@ -17,7 +17,6 @@ import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.ShardStatus;
 import org.payledger.ledger.model.SlotMap;
-import org.payledger.testkit.KnownIssue;
 
 /** Both sides have lost a new shard's first move. One gateway's map has that move, and another's is from before it. */
 final class LostFirstMoveTest {
@@ -42,7 +41,7 @@ final class LostFirstMoveTest {
             janitors.forEach(Janitor::run);
             world.pass(ForcedLedger.SECOND);
         }
-        assertThat(world.await(ahead.statuses())).extracting(ShardStatus::shardsKnown).containsExactly(1, 1);
+        assertThat(world.shards).extracting(each -> each.shard().slots().shards()).containsExactly(1, 1);
     }
 
     @Test
@@ -53,7 +52,6 @@ final class LostFirstMoveTest {
     }
 
     @Test
-    @KnownIssue(symptom = "the trial balance by the old map.*but was: \\[\\]")
     void aTrialBalanceHasWhatTheNewShardRecorded() {
         Order deposit = new Order.Transfer("funding:USD", "shop", 5, "USD", Metadata.NONE);
         assertThat(world.await(ahead.submit("deposit", deposit))).isInstanceOf(Outcome.Applied.class);

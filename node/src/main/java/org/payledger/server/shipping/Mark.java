@@ -31,7 +31,7 @@ record Mark(LogMark log, Standing standing, Supplier<List<String>> revoked, long
         boolean isFirst = host.number() == 0;
         byte[] keys = isFirst ? store.get(Table.REGISTERS, RowKeys.register(KeyTable.REGISTER)) : null;
         var standing = new Standing(shard.clock(), status.lastPosition(), new Catalogue(store).floor(),
-                List.of(new Standing.Growth(shard.slots().shards(), 0)), map.slotsAmongFounded().shards(),
+                List.of(new Standing.Growth(status.shardsKnown(), 0)), map.slotsAmongFounded().shards(),
                 shard.forcings(), ForcedTimes.in(store, shard.forcedQuorums()),
                 isFirst ? RestoredShard.restoresOf(store) : 0, isFirst ? map.slots() : null,
                 isFirst ? Days.of(map.archive(), map.clusterVersion()) : null);

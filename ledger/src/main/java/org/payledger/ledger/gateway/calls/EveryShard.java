@@ -14,7 +14,8 @@ import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 
 /**
- * Calls every shard, including those that are newer than the gateway's map. A shard knows of each that it has given slots to.
+ * Calls every shard, including those that are newer than the gateway's map. A shard knows of each that it has given slots to,
+ * and of each that has been mended after a forced quorum.
  *
  * @param known how many shards there are at least, by a shard's answer
  */
@@ -30,8 +31,8 @@ public record EveryShard<T>(Function<Integer, CompletableFuture<T>> call, ToIntF
     }
 
     /**
-     * Includes the shards that the others know only for having been forced. If both sides have lost a shard's first move, it owns no
-     * slot, but claims still lead to it.
+     * Includes the shards that the others know only for having been forced, which a status does not before cluster version 8. If both
+     * sides have lost a shard's first move, it owns no slot, but claims still lead to it.
      */
     public static CompletableFuture<List<ShardStatus>> statusesWithForced(Calls calls,
             Function<Integer, CompletableFuture<Reply>> call) {

@@ -110,7 +110,7 @@ public final class AccountReads {
         Account part = book.find(query.account());
         Query.BalanceAt.Tracing tracing = query.tracing();
         if (tracing != null)
-            return new Reply.Trace(history.trace(part, tracing, query.asOf()), ownedSlots.shardsKnown(),
+            return new Reply.Trace(history.trace(part, tracing, query.asOf()), recovery.shardsKnown(),
                     recovery.mayHaveChanged(query.asOf()));
         return new Reply.Amount(part == null ? Exact.ZERO : history.balanceAt(part, query.asOf()));
     }

@@ -27,6 +27,7 @@ public final class MilestoneBook {
     private final Rows<Move> ending;
     private final Header header;
     private final int shard;
+    private int shardsForced;
     private long entry;
     private boolean passedOne;
 
@@ -36,6 +37,7 @@ public final class MilestoneBook {
         handovers = new Rows<>(store, Table.REGISTERS, Handover.class);
         ending = new Rows<>(store, Table.REGISTERS, Move.class);
         this.header = header;
+        shardsForced = shardsIn(forcings());
     }
 
     /** Prepares a backup's rows for a ledger in which the shards from a number on start empty, and so were never forced. */
@@ -61,6 +63,11 @@ public final class MilestoneBook {
         return Objects.requireNonNullElse(forcings.get(RowKeys.FORCINGS), new Forcings(List.of())).all;
     }
 
+    /** One more than the highest shard that it knows to have been forced, or 0. */
+    public int shardsForced() {
+        return shardsForced;
+    }
+
     /** The present entry is the first of cluster version 6 after a forced quorum. */
     public void force() {
         add(List.of(new Forcing(shard, entry, false)));
@@ -79,7 +86,12 @@ public final class MilestoneBook {
         List<Forcing> known = forcings();
         List<Forcing> all = Stream.concat(known.stream(), told.stream()).distinct().toList();
         if (all.size() > known.size()) forcings.put(RowKeys.FORCINGS, new Forcings(all));
+        shardsForced = shardsIn(all);
         return Reply.OK;
+    }
+
+    private static int shardsIn(List<Forcing> forcings) {
+        return forcings.stream().mapToInt(forcing -> forcing.shard() + 1).max().orElse(0);
     }
 
     List<Handover> handovers() {

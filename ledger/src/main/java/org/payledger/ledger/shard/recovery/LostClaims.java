@@ -296,6 +296,11 @@ public final class LostClaims implements MoveRecovery {
         return state.forcedQuorums;
     }
 
+    @Override
+    public int shardsKnown() {
+        return Math.max(ownedSlots.map().shards(), header.follows(RuleVersion.V0_8) ? milestones.shardsForced() : 0);
+    }
+
     /**
      * Slots that come to a forced shard before it is mended are in doubt too, since it may have served them already. A source
      * that gave them up during an old mending's doubt has sent too few claims, so the search then goes back as far as its own.

@@ -71,10 +71,6 @@ public final class OwnedSlots {
         return state.map;
     }
 
-    public int shardsKnown() {
-        return state.map.shards();
-    }
-
     public int endOfRange(int slot) {
         return state.map.endOfRange(slot);
     }

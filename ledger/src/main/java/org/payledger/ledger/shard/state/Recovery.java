@@ -10,6 +10,12 @@ import org.payledger.ledger.protocol.Reply;
 public interface Recovery {
     int forcedQuorums();
 
+    /**
+     * How many shards may have records, as far as this one knows. A shard records nothing until another has given it slots, and if
+     * forced quorums have lost that move, until every shard in use has noted that it was forced.
+     */
+    int shardsKnown();
+
     /** Whether the shard may lack claims, so that it neither makes nor shows one. */
     boolean inDoubt();
 

@@ -3,6 +3,7 @@ package org.payledger.ledger.shard.time;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.state.Header;
 import org.payledger.ledger.shard.state.OwnedSlots;
+import org.payledger.ledger.shard.state.Recovery;
 import org.payledger.ledger.shard.state.RuleVersion;
 
 /**
@@ -11,7 +12,7 @@ import org.payledger.ledger.shard.state.RuleVersion;
  *
  * @param founding whether the shard had slots when the ledger was made
  */
-public record Horizons(Header header, OwnedSlots ownedSlots, boolean founding) {
+public record Horizons(Header header, OwnedSlots ownedSlots, Recovery recovery, boolean founding) {
     /** Comes before the header takes up a log entry's rules. What earlier rules have forgotten stays so. */
     public void enter(RuleVersion version) {
         if (version.atLeast(RuleVersion.V0_6) && !header.follows(RuleVersion.V0_6)) header.ageing.share(header.clock);
@@ -23,7 +24,7 @@ public record Horizons(Header header, OwnedSlots ownedSlots, boolean founding) {
      */
     public Reply answer() {
         long own = founding || ownedSlots.hasChanged() ? header.ageing.lifeAgo(header.clock) : Long.MAX_VALUE;
-        return new Reply.Horizon(own, header.ageing.floor(), ownedSlots.shardsKnown());
+        return new Reply.Horizon(own, header.ageing.floor(), recovery.shardsKnown());
     }
 
     public Reply forgetBefore(long time) {
