@@ -1,5 +1,6 @@
 package org.payledger.tools.simulation;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -35,8 +36,11 @@ final class ForcedGrowthTest {
         }
     }
 
-    @Test
-    void aLedgerThatIsRestoredWithoutAForcedShardThatHadNoSlotsCanBeForcedAndMended() throws IOException {
+    /** The archive of release 0.7.0 leaves it out. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void aLedgerThatIsRestoredWithOrWithoutAForcedShardThatHadNoSlotsCanBeForcedAndMended(int shards)
+            throws IOException {
         try (var archive = new ArchiveScript(Plan.calm())) {
             Cluster cluster = archive.cluster;
             archive.script.change(0, map -> map.withShards(3));
@@ -45,8 +49,12 @@ final class ForcedGrowthTest {
             archive.script.kill(1, 2);
             archive.script.force(0, 0, 1, 2);
             long time = archive.depositAndShip();
-            RestorePoint point = archive.planner().at(time).point();
-            assertThat(point.shards()).as("the shards that hold anything").isLessThan(3);
+            RestorePoint whole = archive.planner().at(time).point();
+            assertThat(whole.shards()).as("the shards that may hold anything").isEqualTo(3);
+            RestorePoint.Replays replays = requireNonNull(whole.replays());
+            var point = new RestorePoint(time, whole.rules(), whole.genesis(), whole.slots(), whole.cuts(),
+                    new RestorePoint.Replays(replays.cluster(), replays.shards().subList(0, shards)), whole.source(),
+                    whole.days());
 
             assertThat(archive.balanceAt(point, restored -> {
                 restored.demand("a cluster that is well", restored::isWell);
