@@ -30,10 +30,24 @@ its indexes in memory, built 48,000 records a second on two cores. It could not 
 | Settling | A check has all of an account's parts in hand, so it brings the rights home. Only true debtors are left for `finish`. | Settling all at the end would visit everyone who was ever paid on another shard. |
 | A file that ends within one microsecond's records | After a resume, that run of the hash chain is hashed again from the journal. | Starting each file a microsecond later would change dates. |
 | `finish` while the builder runs | It leaves a request in the work directory, and takes the builder's place only if there is none. | Opening the stores again would be most of the pause. |
-| A `finish` that fails halfway | It first commits that it has decided, and from then on never refuses. | A write that failed may still arrive, after a refusal had let the old system reopen. |
+| A `finish` that fails halfway | Just before the final note it commits that it has decided, and from then on never refuses. | A write that failed may still arrive, after a refusal had let the old system reopen. |
 | Where the files wait | Among the cluster's own checkpoints, which then need not upload them again. | A folder of their own would leave the first hours with nothing to restore. |
 | A node's disk from before the cut-over | It does not found a shard that the archive shows to have run, and catches up as an empty disk does. | Its files may have been pruned, and it may have voted. |
 | The time of the final state | A microsecond after the last record | The builder's date would make a rerun differ, and one wrong clock would move ledger time for good. |
+
+## Deciding last
+
+`finish` used to decide first and then settle, upload and publish. A tester, a model, found four ways in which the old system then had to stay
+closed while the new one stayed down: a damaged upload, a damaged work directory, an archive that was not mounted, and a dead node.
+
+| Option | Result |
+|---|---|
+| A check for each: read the uploads back, look for the origin, and have each node write the time every few seconds | Not built. Reading back would put the whole ledger into the pause, and times need clocks that agree. A node with a full disk would still pass. |
+| Let a shard start with a majority of its founders | Not built. A founder that is absent may have run the shard already, which is what the rule guards against. |
+| **Offer the final states, and decide once every node says that it holds them** | Chosen. The nodes had to fetch and check those files anyway, so the pause gains only their answers, which come four times a second. |
+
+An offer has a random number, so no old answer counts, and no clocks are compared. Each node must also be heard once after the last one has the files.
+The contract's model needs no change: an offer is one more of the uploads that nodes copy ahead, and only the final note starts them.
 
 ## Wrong guesses
 

@@ -7,17 +7,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import org.payledger.server.objects.BadObject;
 import org.payledger.storage.files.Disk;
 import org.payledger.storage.lsm.CheckpointFiles;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Puts a state into the archive: the files that it lacks, and then the checkpoint that names them. */
 public final class CheckpointUpload {
     /** A file that checkpoints go on sharing is read back once in so many of them, which is a week. */
     private static final int READ_BACK_EVERY = 168;
-    private static final Logger LOG = LoggerFactory.getLogger(CheckpointUpload.class);
 
     private CheckpointUpload() {}
 
@@ -40,7 +36,8 @@ public final class CheckpointUpload {
         for (String file : files.names()) {
             listed.add(new Checkpoint.File(file, files.bytesOf(file)));
             boolean isDue = Math.floorMod(file.hashCode() + hour, READ_BACK_EVERY) == 0;
-            if (held.getOrDefault(file, -1L) == files.bytesOf(file) && (!isDue || isSound(shared, files, file, state)))
+            if (held.getOrDefault(file, -1L) == files.bytesOf(file)
+                    && (!isDue || shared.isSound(files, file, state.resolve("read-back"))))
                 continue;
             files.verify(file, state.resolve(file));
             shared.add(state.resolve(file));
@@ -50,19 +47,5 @@ public final class CheckpointUpload {
         listed.add(new Checkpoint.File(manifestName, Files.size(manifest)));
         archive.add(stretch, name,
                 new Checkpoint(described.mark(), described.forcings(), described.node(), manifestName, listed));
-    }
-
-    private static boolean isSound(SharedFiles shared, CheckpointFiles files, String file, Path state)
-            throws IOException {
-        Path copy = state.resolve("read-back");
-        try {
-            shared.fetch(files, file, copy);
-            return true;
-        } catch (BadObject e) {
-            LOG.error("{}. This node uploads it again", e.getMessage());
-            return false;
-        } finally {
-            Files.deleteIfExists(copy);
-        }
     }
 }

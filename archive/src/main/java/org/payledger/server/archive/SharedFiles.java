@@ -13,9 +13,13 @@ import org.payledger.server.objects.ObjectStore;
 import org.payledger.storage.DamagedStore;
 import org.payledger.storage.files.Disk;
 import org.payledger.storage.lsm.CheckpointFiles;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A folder of the store's files, which several checkpoints share. A file's name fixes its contents. */
 public record SharedFiles(ObjectStore store, String folder) {
+    private static final Logger LOG = LoggerFactory.getLogger(SharedFiles.class);
+
     /** The files of the backups that were copied from the nodes. It is named so that no folder of the user's is pruned. */
     public static SharedFiles ofBackups(ObjectStore store) {
         return new SharedFiles(store, "payledger-files/");
@@ -103,6 +107,34 @@ public record SharedFiles(ObjectStore store, String folder) {
         }
         add(manifest);
         return manifest.getFileName().toString();
+    }
+
+    /**
+     * Reads back a checkpoint that {@link #addAll} has added, and adds again whatever is damaged or missing.
+     *
+     * @param scratch a file that it may write and delete
+     */
+    public void repair(Path directory, String manifest, Path scratch) throws IOException {
+        var checkpoint = new CheckpointFiles(directory.resolve(manifest));
+        for (String name : checkpoint.names()) {
+            if (isSound(checkpoint, name, scratch)) continue;
+            checkpoint.verify(name, directory.resolve(name));
+            add(directory.resolve(name));
+        }
+        add(directory.resolve(manifest));
+    }
+
+    /** Reads one of a checkpoint's files back, through a file that it may write and delete. The caller replaces a bad one. */
+    boolean isSound(CheckpointFiles checkpoint, String name, Path scratch) throws IOException {
+        try {
+            fetch(checkpoint, name, scratch);
+            return true;
+        } catch (BadObject e) {
+            LOG.error("{}. It will be uploaded again", e.getMessage());
+            return false;
+        } finally {
+            Files.deleteIfExists(scratch);
+        }
     }
 
     /** Adds a file under its own name. */

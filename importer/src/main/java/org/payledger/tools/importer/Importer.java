@@ -4,6 +4,7 @@ import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.FileChannel;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,15 +12,18 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.Ids;
 import org.payledger.server.archive.ArchiveSettings;
 import org.payledger.server.archive.ImportedStates;
+import org.payledger.server.archive.ImportedStates.States;
 import org.payledger.server.archive.RestorePoint;
 import org.payledger.server.archive.SharedFiles;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.objects.Location;
 import org.payledger.server.objects.ObjectStore;
+import org.payledger.storage.DamagedStore;
 import org.payledger.storage.files.Disk;
 import org.payledger.storage.files.NamedOutputStream;
 import org.payledger.tools.cli.CommandFailure;
@@ -41,8 +45,10 @@ final class Importer implements AutoCloseable {
     private final WorkDirectory work;
     private final Export export;
     private final ProgressReport report;
-    private final Uploader uploader;
+    private Uploader uploader;
     private Commit commit;
+    /** The final states that this process has seen every node copy. */
+    private @Nullable States accepted;
     private @Nullable Rejected rejected;
     /** Null while the stores are closed. If present between files, it holds exactly what is committed. */
     private @Nullable LedgerBuilder builder;
@@ -65,7 +71,13 @@ final class Importer implements AutoCloseable {
     Optional<String> run(BooleanSupplier hasEnough) throws IOException, InterruptedException {
         while (!commit.isDecided()) {
             if (hasEnough.getAsBoolean()) return Optional.empty();
-            if (!step(work.request().orElse(null))) Thread.sleep(POLL);
+            Request request = work.request().orElse(null);
+            try {
+                if (!step(request)) Thread.sleep(POLL);
+            } catch (IOException | RuntimeException e) {
+                if (request != null && accepted == null) refuse(request, describe(e));
+                throw e;
+            }
         }
         String outcome = publish();
         Request request = work.request().orElse(null);
@@ -203,15 +215,56 @@ final class Importer implements AutoCloseable {
         }
         String objection = obstacle != null ? obstacle : objectionTo(request, listed);
         String rehearsal = request.rehearsal();
-        if (objection != null) {
-            work.answer(new Answer(request.id(), Outcome.REFUSED,
-                    objection + (rehearsal == null ? ". The import has not finished" : "")));
-        } else if (rehearsal != null) {
-            work.answer(rehearse(request, new Location(rehearsal)));
-        } else {
-            // From here on the final states may reach the archive, even after a failure, so no later run may refuse.
+        if (objection != null) refuse(request, objection);
+        else if (rehearsal != null) work.answer(rehearse(request, new Location(rehearsal)));
+        else
+            handOver(request);
+    }
+
+    /** Does all that can fail before it decides, so that a failure is still a refusal and the old system may reopen. */
+    private void handOver(Request request) throws IOException, InterruptedException {
+        uploader.close();
+        try (FileChannel _ = cluster.lockApiKeys()) {
+            States offered = uploadFinal();
+            cluster.imported().noteLatest(offered, work.scratch());
+            Optional<String> objection = new Founders(cluster, work, offered).await(request, report);
+            if (objection.isPresent()) {
+                refuse(request, objection.get());
+                return;
+            }
+            accepted = offered;
+            // From here on the final note may reach the archive, even after a failure, so no later run may refuse.
             save(commit.decided());
+            cluster.imported().finish(offered);
+        } catch (IOException e) {
+            if (accepted != null) throw e;
+            refuse(request, describe(e));
+        } finally {
+            if (accepted == null) {
+                dropBuilder();
+                uploader = new Uploader(work, cluster, commit, report::say);
+            }
         }
+    }
+
+    /** The caller has the lock on the API keys. */
+    private States uploadFinal() throws IOException {
+        cluster.imported().requireBegun();
+        builder().finish(cluster.apiKeys(), work.settled());
+        return new States(commit.importId(), commit.lastFile(),
+                Uploader.copy(work.settled(), map.genesis().shards(), cluster.imported()::filesOf),
+                new SecureRandom().nextLong() | 1);
+    }
+
+    private void refuse(Request request, String reason) throws IOException {
+        work.answer(new Answer(request.id(), Outcome.REFUSED,
+                reason + (request.rehearsal() == null ? ". The import has not finished" : "")));
+    }
+
+    private static String describe(Exception failure) {
+        boolean isDamage = Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause)
+                .anyMatch(DamagedStore.class::isInstance);
+        return CommandFailure.describe(failure) + (isDamage ? ". Begin anew with an empty --work" : "");
     }
 
     private @Nullable String objectionTo(Request request, NavigableMap<Integer, Stamp> listed) throws IOException {
@@ -250,13 +303,9 @@ final class Importer implements AutoCloseable {
     private String publish() throws IOException, InterruptedException {
         ImportedStates imported = cluster.imported();
         try (FileChannel _ = cluster.lockApiKeys()) {
-            ImportedStates.States finished = imported.finished().orElse(null);
-            if (finished == null) {
-                builder().finish(cluster.apiKeys(), work.settled());
-                uploader.close();
-                finished = imported.finish(new ImportedStates.States(commit.importId(), commit.lastFile(),
-                        Uploader.copy(work.settled(), map.genesis().shards(), imported::filesOf)));
-            }
+            States finished = imported.finished().orElse(null);
+            if (finished == null) finished = imported.finish(uploadFinal());
+            else if (accepted == null) Uploader.repair(work, imported, finished);
             if (finished.importId() != commit.importId())
                 throw new CommandFailure(
                         "another import into this cluster has finished, with its file " + finished.file());

@@ -112,6 +112,8 @@ public final class MoveInCommand {
                     } else if (!isAnswered(work, request)) {
                         try (var importer = new Importer(cluster, work, resumed(cluster, work), report)) {
                             importer.run(() -> isAnswered(work, request));
+                        } catch (IOException | RuntimeException e) {
+                            if (!isAnswered(work, request)) throw e;
                         }
                     }
                 }

@@ -54,6 +54,19 @@ final class Uploader implements AutoCloseable {
         }
     }
 
+    /** Uploads again whichever of the settled states' files are bad in the archive, unless their shard has started. */
+    static void repair(WorkDirectory work, ImportedStates imported, ImportedStates.States states) throws IOException {
+        try (ExecutorService threads = Executors.newCachedThreadPool()) {
+            AllAtOnce.run(IntStream.range(0, states.manifests().size()).boxed().toList(), threads, shard -> {
+                Path state = work.settled().resolve(WorkDirectory.rowsOf(shard));
+                String manifest = states.manifests().get(shard);
+                if (Files.exists(state.resolve(manifest)) && !imported.hasRun(shard))
+                    imported.filesOf(shard).repair(state, manifest, work.readBack(shard));
+                return true;
+            });
+        }
+    }
+
     void committed(int file) {
         committed = file;
         news.release();
@@ -92,10 +105,12 @@ final class Uploader implements AutoCloseable {
     private void upload(int file) throws IOException {
         List<Integer> earlier = work.checkpoints().stream().filter(each -> each < file).toList();
         try {
+            imported.requireBegun();
             // Another import into the same cluster may have finished, and a file of the journal can have the same name in both.
             if (imported.finished().isPresent()) throw new IOException("another import into this cluster has finished");
             imported.noteLatest(
-                    new ImportedStates.States(importId, file, copy(work.checkpoint(file), shards, imported::filesOf)),
+                    new ImportedStates.States(importId, file, copy(work.checkpoint(file), shards, imported::filesOf),
+                            0),
                     work.scratch());
             if (imported.finished().isEmpty()) deleteReplaced(uploaded, file);
             uploaded = file;

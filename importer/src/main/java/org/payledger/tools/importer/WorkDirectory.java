@@ -95,6 +95,10 @@ record WorkDirectory(Path root) {
         return root.resolve("scratch");
     }
 
+    Path readBack(int shard) {
+        return root.resolve("read-back-" + shard);
+    }
+
     Path ids() {
         return root.resolve("ids");
     }

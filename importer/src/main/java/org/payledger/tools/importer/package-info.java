@@ -9,7 +9,8 @@
  * <li>One file, which names a checkpoint of every store, commits a file of the export. Nothing else survives a crash or a bad line.
  * <li>What is built depends only on the files' bytes, and never on timing, threads or restarts.
  * <li>Old debits are not checked for funds. No sub-account is overdrawn in the state that the nodes get.
- * <li>Once the import has decided to finish, it takes no other file and refuses no more.
+ * <li>The import decides to finish only once every node has its final states. Any failure before that is a refusal.
+ * <li>Once it has decided, it takes no other file and refuses no more.
  * </ul>
  */
 package org.payledger.tools.importer;

@@ -110,6 +110,11 @@ public record NodeDirectory(Path root) {
         return data().resolve("awaited-import");
     }
 
+    /** Where such a node writes its answer to the import, on its way to the archive. */
+    public Path importReceipt() {
+        return data().resolve("import-receipt");
+    }
+
     /** Links to the files that are being uploaded to the archive. */
     public Path archiveUploads() {
         return data().resolve("archive-uploads");

@@ -6,15 +6,17 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.payledger.server.process.WaitingNode;
 import org.payledger.storage.files.Disk;
-import org.payledger.testkit.KnownIssue;
+import org.payledger.tools.cluster.ClusterDirectory;
 import org.payledger.tools.cluster.TestCluster;
 
-/** What {@code finish} makes of damaged files, a missing archive and missing nodes. No node runs. */
+/** What {@code finish} makes of damaged files, a missing archive and missing nodes. */
 @Timeout(120)
 class CutOverTest {
     private static final String EXPORT = """
@@ -23,22 +25,21 @@ class CutOverTest {
             {'balance':{'account':'ann','amount':70}}
             {'end':{'records':2}}
             """;
+    private static final String LATER = """
+            {'id':'t2','time':'2025-03-03T09:00:00Z','transfer':{'from':'funding:USD','to':'ann','amount':5,'currency':'USD'}}
+            {'balance':{'account':'ann','amount':75}}
+            {'end':{'records':3}}
+            """;
 
     @TempDir
     Path root;
 
     @Test
-    @KnownIssue(symptom = "\\[a node's fetch\\] .*accounts\\S* is damaged")
     void finishingAgainRepairsADamagedUpload() throws IOException {
         Move move = Move.begin(root, 1, 1).write(1, EXPORT);
         move.finishWell(1);
         try (NewCluster cluster = NewCluster.open(move.dir())) {
-            for (Path file : accountsIn(new WorkDirectory(move.work()).settled())) {
-                Path uploaded = move.archive().resolve(cluster.imported().filesOf(0).folder() + file.getFileName());
-                byte[] bytes = Files.readAllBytes(uploaded);
-                bytes[0] ^= 1;
-                Files.write(uploaded, bytes);
-            }
+            damageUploads(move, new WorkDirectory(move.work()).settled());
 
             move.finishWell(1);
 
@@ -49,27 +50,85 @@ class CutOverTest {
     }
 
     @Test
-    @KnownIssue(symptom = "\\[the exit status of .*damaged.*keep the old system closed.*\\] expected: 1 but was: 3")
     void aDamagedWorkDirectoryIsARefusal() throws IOException {
         Move move = rehearsed(1);
         for (Path file : accountsIn(new WorkDirectory(move.work()).checkpoint(1)))
             Files.write(file, new byte[1]);
-        assertRefuses(move);
+        assertThat(move.refusalOf(1)).contains("is damaged", "Begin anew with an empty --work");
     }
 
     @Test
-    @KnownIssue(symptom = "\\[the exit status of .*The import has finished.*\\] expected: 1 but was: 0")
     void anArchiveThatIsNotMountedIsARefusal() throws IOException {
         Move move = rehearsed(1);
         Files.move(move.archive(), root.resolve("unmounted"));
         Files.createDirectory(move.archive());
-        assertRefuses(move);
+        assertThat(move.refusalOf(1)).contains("the archive is not mounted");
+        assertThat(move.archive()).isEmptyDirectory();
+
+        Files.move(root.resolve("unmounted"), move.archive(), StandardCopyOption.REPLACE_EXISTING);
+        move.finishWell(1);
     }
 
     @Test
-    @KnownIssue(symptom = "\\[the exit status of .*The import has finished.*\\] expected: 1 but was: 0")
     void nodesThatAreDownAreARefusal() throws IOException {
-        assertRefuses(rehearsed(3));
+        assertThat(refusalOf(rehearsed(3))).contains("node 0", "is not waiting for the import");
+    }
+
+    /** The old system reopens after the refusal, and the nodes have copied states that never become the ledger. */
+    @Test
+    void oneNodeThatIsDownIsARefusalAndTheImportGoesOn() throws Exception {
+        Move move = rehearsed(3);
+        try (WaitingNode first = start(move, 0); WaitingNode third = start(move, 2)) {
+            assertThat(refusalOf(move)).contains("node 1", "is not waiting for the import");
+            assertThat(List.of(first, third)).allMatch(WaitingNode::isWaiting);
+
+            move.write(2, LATER);
+            try (WaitingNode second = start(move, 1)) {
+                assertThat(move.finish(2).status()).isZero();
+                for (WaitingNode node : List.of(first, second, third))
+                    node.awaitFounding();
+            }
+        }
+        try (TestCluster cluster = TestCluster.startWithoutWaiting(move.dir(), "")) {
+            cluster.nodes().awaitReady();
+            assertThat(cluster.client().build().account("ann").orElseThrow().balance()).isEqualTo(75);
+            cluster.run("verify", "--history");
+        }
+    }
+
+    @Test
+    void anUploadThatWasDamagedEarlierIsRepairedByTheFirstFinish() throws Exception {
+        Move move = rehearsed(1);
+        damageUploads(move, new WorkDirectory(move.work()).checkpoint(1));
+        try (WaitingNode node = start(move, 0)) {
+            assertThat(move.finish(1).status()).isZero();
+            node.awaitFounding();
+        }
+    }
+
+    @Test
+    void aNodeThatCannotCopyIsARefusal() throws Exception {
+        Move move = rehearsed(1);
+        Files.createFile(new ClusterDirectory(move.dir()).node(0).archiveCopy(0));
+        try (WaitingNode _ = start(move, 0)) {
+            assertThat(refusalOf(move)).contains("node 0", "cannot copy the import", "archive-copy-0");
+        }
+    }
+
+    private static WaitingNode start(Move move, int node) throws IOException {
+        return new WaitingNode(new ClusterDirectory(move.dir()), node);
+    }
+
+    private static void damageUploads(Move move, Path states) throws IOException {
+        try (NewCluster cluster = NewCluster.open(move.dir())) {
+            for (Path file : accountsIn(states)) {
+                byte[] bytes = Files.readAllBytes(file);
+                bytes[0] ^= 1;
+                Path uploaded = move.archive().resolve(cluster.imported().filesOf(0).folder() + file.getFileName());
+                Files.createDirectories(uploaded.resolveSibling(""));
+                Files.write(uploaded, bytes);
+            }
+        }
     }
 
     private Move rehearsed(int nodes) throws IOException {
@@ -86,8 +145,9 @@ class CutOverTest {
         return files;
     }
 
-    private static void assertRefuses(Move move) {
+    private static String refusalOf(Move move) {
         TestCluster.Run run = move.finish(1);
         assertThat(run.status()).as("the exit status of %s", run).isEqualTo(1);
+        return run.err();
     }
 }

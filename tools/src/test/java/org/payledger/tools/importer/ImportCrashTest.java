@@ -51,6 +51,9 @@ class ImportCrashTest {
         work.requireOwn();
         work.commit(move.commit());
         work.request(new WorkDirectory.Request(1, FILES, null));
+        try (NewCluster cluster = clusterOn(move, disk.root())) {
+            cluster.beginArchive();
+        }
         disk.watch((change, path) -> {
             boolean isOfAStore = path.toString().matches(".*/(shard|index)-[0-9].*");
             changes++;
@@ -85,6 +88,7 @@ class ImportCrashTest {
     private static void finish(Move move, Path root) throws IOException, InterruptedException {
         var work = new WorkDirectory(root.resolve("work"));
         try (NewCluster cluster = clusterOn(move, root);
+                var _ = new StandInNodes(cluster, move.root());
                 var importer = new Importer(cluster, work, work.commit().orElseThrow(),
                         new ProgressReport(new PrintWriter(Writer.nullWriter())))) {
             assertThat(importer.run(() -> false)).isPresent();

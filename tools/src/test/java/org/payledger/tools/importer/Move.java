@@ -77,14 +77,21 @@ public record Move(Path root) {
                 Stream.of(options)).toArray(String[]::new));
     }
 
-    public void finishWell(int file) {
-        TestCluster.Run run = finish(file);
+    /** For a cluster whose nodes do not run yet. */
+    TestCluster.Run finishWithStandIns(int file) throws IOException {
+        try (NewCluster cluster = NewCluster.open(dir()); var _ = new StandInNodes(cluster, root)) {
+            return finish(file);
+        }
+    }
+
+    public void finishWell(int file) throws IOException {
+        TestCluster.Run run = finishWithStandIns(file);
         assertThat(run.status()).as("%s", run).isZero();
     }
 
     /** Returns why a finish refuses, which must leave the nodes waiting. */
     String refusalOf(int file) throws IOException {
-        TestCluster.Run run = finish(file);
+        TestCluster.Run run = finishWithStandIns(file);
         assertThat(run.status()).as("%s", run).isOne();
         try (NewCluster cluster = NewCluster.open(dir())) {
             assertThat(cluster.imported().finished()).isEmpty();

@@ -70,7 +70,8 @@ class MovingInTest {
                 builder = move.startBuilder();
                 nodes.start(2);
                 await(() -> Files.readString(root.resolve("builder.log")).contains("3.jsonl"));
-                move.write(3, books.export(100, Instant.now())).finishWell(3);
+                TestCluster.Run finish = move.write(3, books.export(100, Instant.now())).finish(3);
+                assertThat(finish.status()).as("%s", finish).isZero();
                 assertThat(builder.waitFor()).isZero();
             } finally {
                 builder.destroyForcibly();
