@@ -66,7 +66,7 @@ public final class BenchCommand implements Callable<Integer> {
         try (Target target = targetOptions.open(load.workload().stripe());
                 Bench bench = new Bench(load.workload(),
                         target.settings().withConnections(load.connectionsPerThread(target.settings().urls().size()),
-                                load.pipeline),
+                                load.pipeline()).withHttp2(load.http2),
                         target.client(), target.webhookSecret(), load.threads(), target.servers(),
                         shared, run,
                         output.err())) {

@@ -11,6 +11,7 @@ import picocli.CommandLine.Option;
 
 /** The options that say what load to offer, and with how many threads and connections. */
 final class LoadOptions {
+    private static final int MOST_PIPELINED = 1024;
     private static final int MOST_ACCOUNTS = 500_000_000;
 
     @Option(names = "--rate", split = ",", paramLabel = "N", description = "Payments a second; several make one step each. Default: 5000")
@@ -83,8 +84,11 @@ final class LoadOptions {
     @Option(names = "--connections", paramLabel = "N", description = "The most in all, shared evenly by the nodes. Default: 12288")
     private int connections = 12_288;
 
-    @Option(names = "--pipeline", paramLabel = "N", description = "The most requests in flight on one connection. Default: 1")
-    int pipeline = 1;
+    @Option(names = "--pipeline", paramLabel = "N", description = "The most requests in flight on one connection. Default: 1, or 1024 with --http2.")
+    private @Nullable Integer pipeline;
+
+    @Option(names = "--http2", description = "Send each request in HTTP/2, so that a few connections carry them all.")
+    boolean http2;
 
     void validate() {
         rates.forEach(rate -> within("--rate", rate, 1, 100_000_000));
@@ -98,9 +102,10 @@ final class LoadOptions {
         within("--in-flight", inFlight(), 1, 10_000_000);
         within("--threads", wantedThreads(), 1, 1024);
         within("--connections", connections, 1, 1_000_000);
-        within("--pipeline", pipeline, 1, 1024);
+        within("--pipeline", pipeline(), 1, MOST_PIPELINED);
         require(currency.matches("[A-Z]{3}"), "--currency must be an ISO 4217 code, such as USD");
         require(!client || batch == 1, "give --client or --batch, not both");
+        require(!client || !http2, "give --client or --http2, not both");
         require(p99Millis > 0, "--p99 must be above 0");
         require(!(search && flatOut), "give --search or --flat-out, not both");
         require(!search || rates.size() == 1, "--search starts from one --rate");
@@ -138,6 +143,10 @@ final class LoadOptions {
     private int wantedThreads() {
         return Objects.requireNonNullElse(threads,
                 Math.ceilDiv((client ? 1 : 2) * Runtime.getRuntime().availableProcessors(), 5));
+    }
+
+    int pipeline() {
+        return Objects.requireNonNullElse(pipeline, http2 ? MOST_PIPELINED : 1);
     }
 
     int connectionsPerThread(int nodes) {

@@ -15,6 +15,7 @@ public final class RehearsalLoad {
     private static final String COMMON = "--shared --threads 1 --warm-up 0 --seconds 4 --customers 2000 --merchants 50";
     private static final List<String> LOADS = List.of(
             "--rate 1500 --in-flight 32 --connections 48",
+            "--rate 500 --in-flight 32 --http2",
             "--rate 1500 --in-flight 200 --client",
             "--rate 4000 --in-flight 1000 --connections 12 --pipeline 16 --batch 500 --linger 40");
 

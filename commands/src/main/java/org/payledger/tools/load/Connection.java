@@ -2,21 +2,16 @@ package org.payledger.tools.load;
 
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
-import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
-import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
-import org.payledger.client.JsonText;
 
-/** One socket's requests, whose answers come in order. */
-final class Connection extends Wire implements ResponseReader.Listener {
-    private final NodePool pool;
-    private final ResponseReader reader = new ResponseReader();
-    private final ArrayDeque<Attempt> sent = new ArrayDeque<>(2);
-    /** When it was made, the oldest unanswered request was written, or the answer before that came. */
-    private long progressNanos = System.nanoTime();
+/** One socket of a pool, and the requests that it has sent. */
+abstract sealed class Connection extends Wire permits Http1Connection, Http2Connection {
+    final NodePool pool;
+    private final long madeNanos = System.nanoTime();
     private boolean connecting = true;
     private boolean abandoned;
 
@@ -25,62 +20,49 @@ final class Connection extends Wire implements ResponseReader.Listener {
         this.pool = pool;
     }
 
-    int inFlight() {
-        return sent.size();
-    }
+    abstract int inFlight();
 
-    boolean isConnecting() {
+    /** Whether an answer has been due since before a time. */
+    abstract boolean isAnswerDueSince(long nanos);
+
+    /** Sends so many of the requests that wait. */
+    abstract void send(Queue<Attempt> waiting, int count, long nowNanos) throws IOException;
+
+    /** Gives up the requests that have no answer. It is called once, after the socket has closed. */
+    abstract List<Attempt> takeUnanswered();
+
+    final boolean isConnecting() {
         return connecting;
     }
 
-    boolean waitsSince(long nanos) {
-        return progressNanos - nanos < 0 && (connecting || !sent.isEmpty());
+    final boolean isBroken() {
+        return abandoned;
     }
 
-    /** @param out room to write in */
-    void write(Queue<Attempt> waiting, int count, JsonText out, long nowNanos) {
-        if (sent.isEmpty()) progressNanos = nowNanos;
-        out.clear();
-        for (int i = 0; i < count; i++) {
-            Attempt attempt = waiting.remove();
-            sent.add(attempt);
-            pool.encode(attempt.request(), out);
-        }
+    final boolean waitsSince(long nanos) {
+        return connecting ? madeNanos - nanos < 0 : isAnswerDueSince(nanos);
+    }
+
+    final void write(Queue<Attempt> waiting, int count, long nowNanos) {
         try {
-            send(ByteBuffer.wrap(out.bytes(), 0, out.length()));
+            send(waiting, count, nowNanos);
         } catch (IOException e) {
             broken(e.toString());
         }
     }
 
     @Override
-    void connected() {
+    final void connected() {
         connecting = false;
         pool.connected(this);
     }
 
     @Override
-    void received(byte[] bytes, int length) throws ProtocolException {
-        reader.read(bytes, length, this);
-    }
-
-    @Override
-    public void answered(int status, boolean replayed, boolean keepAlive, byte[] body) throws ProtocolException {
-        Attempt attempt = sent.poll();
-        if (attempt == null) throw new ProtocolException("an answer that nobody asked for");
-        if (!sent.isEmpty()) progressNanos = System.nanoTime();
-        pool.answered(this, keepAlive);
-        attempt.done().accept(new Response(status, replayed, body, attempt.number()));
-        if (!keepAlive) broken("the server closed the connection");
-    }
-
-    @Override
-    void broken(String reason) {
+    final void broken(String reason) {
         if (abandoned) return;
         abandoned = true;
         close();
         pool.lost(this, reason);
-        while (!sent.isEmpty())
-            sent.remove().fail(reason);
+        takeUnanswered().forEach(attempt -> attempt.fail(reason));
     }
 }

@@ -17,7 +17,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keep-alive HTTP/1.1 connections from one event loop to every node of a cluster. Any thread may send; every callback
+ * Lasting HTTP connections from one event loop to every node of a cluster. Any thread may send; every callback
  * runs on the loop, exactly once. Requests wait without bound for a connection until their timeout, so the caller
  * limits how many it has outstanding.
  */

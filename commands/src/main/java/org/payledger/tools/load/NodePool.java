@@ -5,8 +5,11 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoEventLoop;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
+import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -40,7 +43,7 @@ final class NodePool {
         static Shared of(Sockets sockets, LoadSettings settings) {
             boolean secure = settings.urls().stream().anyMatch(url -> "https".equals(url.getScheme()));
             return new Shared(sockets, ByteBuffer.allocate(BUFFER_BYTES), new JsonText(BUFFER_BYTES),
-                    secure ? NodePool.tls(settings.trusted()) : null);
+                    secure ? NodePool.tls(settings) : null);
         }
     }
 
@@ -70,13 +73,24 @@ final class NodePool {
         this.loop = loop;
         this.settings = settings;
         String bearer = settings.apiKey() == null ? "" : "Authorization: Bearer " + settings.apiKey() + "\r\n";
-        beforePath = (" " + url.getRawPath().replaceFirst("/+$", "")).getBytes(US_ASCII);
+        beforePath = (" " + pathOf(url)).getBytes(US_ASCII);
         commonHeaders = (" HTTP/1.1\r\nHost: " + url.getRawAuthority() + "\r\n" + bearer).getBytes(US_ASCII);
     }
 
-    private static SslContext tls(@Nullable Path trusted) {
+    static String pathOf(URI url) {
+        return url.getRawPath().replaceFirst("/+$", "");
+    }
+
+    private static SslContext tls(LoadSettings settings) {
+        Path trusted = settings.trusted();
         try {
             SslContextBuilder builder = SslContextBuilder.forClient();
+            if (settings.http2()) {
+                builder.applicationProtocolConfig(new ApplicationProtocolConfig(ApplicationProtocolConfig.Protocol.ALPN,
+                        ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+                        ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+                        ApplicationProtocolNames.HTTP_2));
+            }
             return (trusted == null ? builder : builder.trustManager(trusted.toFile())).build();
         } catch (SSLException e) {
             throw new UncheckedIOException(e);
@@ -123,7 +137,7 @@ final class NodePool {
             if (connection.inFlight() + count < settings.pipeline()) {
                 ready.addFirst(connection);
             }
-            connection.write(waiting, count, shared.output(), nowNanos);
+            connection.write(waiting, count, nowNanos);
         }
         int wanted = Math.min(Math.ceilDiv(waiting.size(), settings.pipeline()), MAX_CONNECTING);
         for (int more = Math.min(wanted - connecting, settings.connections() - open.size()); more > 0
@@ -145,8 +159,11 @@ final class NodePool {
         int port = url.getPort() >= 0 ? url.getPort() : tls == null ? 80 : 443;
         Connection connection;
         try {
-            connection = new Connection(shared.sockets().open(), shared.input(),
-                    tls == null ? null : tls.newHandler(ByteBufAllocator.DEFAULT, url.getHost(), port), this);
+            SocketChannel socket = shared.sockets().open();
+            SslHandler handler = tls == null ? null : tls.newHandler(ByteBufAllocator.DEFAULT, url.getHost(), port);
+            connection = settings.http2()
+                    ? new Http2Connection(socket, shared.input(), handler, this, url, settings.apiKey())
+                    : new Http1Connection(socket, shared, handler, this);
         } catch (IOException e) {
             cannotConnect(e.toString());
             return;

@@ -5,9 +5,17 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.DateFormatter;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.ReadOnlyHttp2Headers;
+import io.netty.util.AsciiString;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Date;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +48,7 @@ final class AnswerWriter {
     private int bodyLength;
     /** The {@code Date} header, and the name of the one that follows it. */
     private byte[] dateAndType = {};
+    private AsciiString date = AsciiString.EMPTY_STRING;
     private long datedNanos = System.nanoTime() - DATE_NANOS;
 
     /** Takes an answer, and returns its status. */
@@ -87,7 +96,7 @@ final class AnswerWriter {
     int prepare(Exchange exchange, long nowNanos) {
         head.clear();
         if (!exchange.isBegun && exchange.isCall) prepareLine(exchange.callId);
-        if (!exchange.isBegun && !exchange.isCall) prepareHead(exchange, nowNanos);
+        if (!exchange.isBegun && !exchange.isCall && !exchange.connection.isHttp2()) prepareHead(exchange, nowNanos);
         if (isChunk(exchange)) head.putLatin1(Integer.toHexString(bodyLength)).put(LINE_BREAK);
         return head.size() + bodyLength + LINE_BREAK.length + LAST_CHUNK.length;
     }
@@ -103,9 +112,9 @@ final class AnswerWriter {
         if (rest() == null) out.writeBytes(LAST_CHUNK);
     }
 
-    /** The parts of a call's answer share its stream's chunks, and in HTTP/1.0 they end with the connection. */
+    /** The parts of a call's answer share its stream's chunks. */
     private boolean isChunk(Exchange exchange) {
-        return (exchange.isBegun || rest() != null) && !exchange.isCall && !exchange.isVersion10
+        return (exchange.isBegun || rest() != null) && !exchange.isCall && exchange.takesChunks()
                 && !exchange.wantsNoBody;
     }
 
@@ -119,15 +128,43 @@ final class AnswerWriter {
         head.put(STATUS).putDecimal(response.status()).put(response.isReplay() ? REPLAYED : FIRST);
     }
 
-    @SuppressWarnings("JavaUtilDate") // Netty's formatter takes nothing else.
-    private void prepareHead(Exchange exchange, long nowNanos) {
-        if (nowNanos - datedNanos >= DATE_NANOS) {
-            datedNanos = nowNanos;
-            dateAndType = ascii("Date: " + DateFormatter.format(new Date()) + "\r\nContent-Type: ");
+    /** The head of the answer in HTTP/2, for which {@link #prepare} makes none. */
+    Http2Headers http2Head(long nowNanos) {
+        keepDate(nowNanos);
+        List<AsciiString> fields = new ArrayList<>();
+        Collections.addAll(fields, HttpHeaderNames.DATE, date, HttpHeaderNames.CONTENT_TYPE,
+                response.contentType().equals(Response.JSON)
+                        ? HttpHeaderValues.APPLICATION_JSON
+                        : AsciiString.of(response.contentType()));
+        if (hasLength())
+            Collections.addAll(fields, HttpHeaderNames.CONTENT_LENGTH, AsciiString.of(Integer.toString(bodyLength)));
+        String lines = response.headers();
+        for (int from = 0, to; (to = lines.indexOf('\r', from)) >= 0; from = to + LINE_BREAK.length) {
+            int colon = lines.indexOf(':', from);
+            Collections.addAll(fields, new AsciiString(lines, from, colon - from).toLowerCase(),
+                    new AsciiString(lines, colon + 2, to - colon - 2));
         }
+        return ReadOnlyHttp2Headers.serverHeaders(false, HttpResponseStatus.valueOf(response.status()).codeAsText(),
+                fields.toArray(AsciiString[]::new));
+    }
+
+    private boolean hasLength() {
+        return !opensStream() && rest() == null;
+    }
+
+    @SuppressWarnings("JavaUtilDate") // Netty's formatter takes nothing else.
+    private void keepDate(long nowNanos) {
+        if (nowNanos - datedNanos < DATE_NANOS) return;
+        datedNanos = nowNanos;
+        date = AsciiString.of(DateFormatter.format(new Date()));
+        dateAndType = ascii("Date: " + date + "\r\nContent-Type: ");
+    }
+
+    private void prepareHead(Exchange exchange, long nowNanos) {
+        keepDate(nowNanos);
         if (opensStream() && exchange.awaitsContinue) head.put(CONTINUE);
         head.put(STATUS_LINES[response.status()]).put(dateAndType).putLatin1(response.contentType());
-        if (!opensStream() && rest() == null) {
+        if (hasLength()) {
             head.put(LENGTH).putDecimal(bodyLength);
         } else if (!exchange.isVersion10) {
             head.putLatin1("\r\nTransfer-Encoding: chunked");

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * One client's connection. Its {@link Intake} parses one request ahead, and it puts that in line. Requests that have started run side by
  * side, and their answers leave in order. Nothing more is parsed while the caller leaves an answer unread.
  */
-final class Connection implements Transport.Receiver {
+final class Connection implements Occupant, Transport.Receiver {
     /** Refusals are made in advance, since under overload they outnumber the other answers. */
     private static final Response BUSY = Problem
             .overloaded("this node has too many requests")
@@ -28,7 +28,7 @@ final class Connection implements Transport.Receiver {
     /** One turn of one connection ends after this many parts or requests at most. */
     static final int TURN_STEPS = 32;
     private static final int TOO_MANY_REQUESTS = 429;
-    private static final int LINGER_SECONDS = 2;
+    static final int LINGER_SECONDS = 2;
     /** A caller that takes longer over one write has itself held up what it sent meanwhile. */
     private static final long UNREAD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long STREAMS_DOUBT_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -47,6 +47,7 @@ final class Connection implements Transport.Receiver {
 
     final Loop loop;
     private final Transport transport;
+    private final Roster roster;
     private final Outbox outbox;
     private final Intake intake;
     private Guard.@Nullable Credential credential;
@@ -62,7 +63,8 @@ final class Connection implements Transport.Receiver {
     private long drainedNanos;
     private @Nullable Doubt doubt;
 
-    Connection(Transport transport, Loop loop, Router router) {
+    Connection(Transport transport, Loop loop, Router router, Roster roster) {
+        this.roster = roster;
         this.transport = transport;
         this.loop = loop;
         drainedNanos = loop.nowNanos();
@@ -71,8 +73,36 @@ final class Connection implements Transport.Receiver {
     }
 
     void open() {
-        loop.occupancy().add(this);
+        roster.add(this);
         transport.open(this);
+    }
+
+    /**
+     * Opens it for one request of an {@link Http2Session}.
+     *
+     * @param earlier that of an earlier request of the same session
+     */
+    void openForOne(boolean isKnown, @Nullable Connection earlier, @Nullable Problem turnedAway) {
+        known = isKnown;
+        if (earlier != null) {
+            credential = earlier.credential;
+            lastReadBytes = earlier.lastReadBytes;
+        }
+        if (turnedAway != null) intake.turnAway(turnedAway);
+        intake.endAfterNext();
+        open();
+    }
+
+    /** Leaves its socket, and all that has been read from it, to an {@link Http2Session}. */
+    void becomeHttp2(byte[] arrived, Router router, @Nullable Problem turnedAway) {
+        closed();
+        if (inputEnded) close();
+        else
+            new Http2Session(transport, loop, router, turnedAway).open(arrived);
+    }
+
+    boolean isHttp2() {
+        return transport instanceof Http2Request;
     }
 
     InetAddress caller() {
@@ -85,32 +115,35 @@ final class Connection implements Transport.Receiver {
         loop.eventLoop().schedule(this::close, LINGER_SECONDS, TimeUnit.SECONDS);
     }
 
-    /** Sends its caller elsewhere. A stream is cut, since other nodes answer its backlog sooner than this one would. */
-    void release() {
+    @Override
+    public void release() {
         if (intake.hasStream()) close();
         else
             intake.endAfterNext();
     }
 
-    void closeAfterNext() {
+    @Override
+    public void closeAfterNext() {
         intake.endAfterNext();
         if (intake.hasStream()) drain();
     }
 
-    /** Takes no more requests, and closes once those begun are answered. */
-    void drain() {
+    @Override
+    public void drain() {
         intake.end();
         Exchange last = outbox.last();
         if (last != null) last.keepAlive = false;
         proceedSoon();
     }
 
-    void close() {
+    @Override
+    public void close() {
         transport.close();
     }
 
-    /** Closes it at once for another's sake. A request that has yet to start is told to come again. */
-    void evict() {
+    /** A request that has yet to start is told to come again. */
+    @Override
+    public void evict() {
         Exchange arriving = intake.unstarted();
         if (arriving != null && !arriving.answered) {
             intake.abandon();
@@ -121,25 +154,27 @@ final class Connection implements Transport.Receiver {
         close();
     }
 
-    void closeIfStalled(Limits limits, long nowNanos) {
+    @Override
+    public void closeIfStalled(Limits limits, long nowNanos) {
         Duration patience = outbox.isBlocked() ? limits.transferTimeout() : limits.idleTimeout();
         if (intake.isOverdue(limits, nowNanos) || quietNanos(nowNanos) > patience.toNanos()) {
             close();
         }
     }
 
-    /** How long it is since the caller was last answered, or 0 while it waits for the node. */
-    long quietNanos(long nowNanos) {
+    @Override
+    public long quietNanos(long nowNanos) {
         return outbox.isEmpty() || outbox.isBlocked() ? nowNanos - outbox.wroteNanos() : 0;
     }
 
-    /** The memory that it holds, times how long it has held any. */
-    double byteNanos(long nowNanos) {
+    @Override
+    public double byteNanos(long nowNanos) {
         return (double) heldBytes * (nowNanos - holdingSinceNanos + 1);
     }
 
     /** Frees memory: by refusing a request if its body is most of what is held, or else by closing. */
-    void giveWay() {
+    @Override
+    public void giveWay() {
         Exchange upload = intake.unstarted();
         if (upload != null && upload.bodyBytesHeld() > heldBytes / 2) {
             answer(upload, FULL);
@@ -278,7 +313,7 @@ final class Connection implements Transport.Receiver {
     }
 
     private void recognize() {
-        if (!known) loop.occupancy().recognize(this);
+        if (!known) roster.recognize(this);
         known = true;
     }
 
@@ -438,7 +473,7 @@ final class Connection implements Transport.Receiver {
     public void closed() {
         intake.close();
         outbox.discard();
-        loop.occupancy().remove(this);
+        roster.remove(this);
         count();
     }
 }

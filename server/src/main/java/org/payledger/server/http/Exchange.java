@@ -293,6 +293,11 @@ final class Exchange implements Request, Admission.Waiter, BiConsumer<Response, 
         return head instanceof Call call && !call.hasHeaders() && bodyLength == 0;
     }
 
+    /** Whether an answer of unknown length goes in chunks. In HTTP/1.0 it ends with the connection, and HTTP/2 has frames. */
+    boolean takesChunks() {
+        return !isVersion10 && !connection.isHttp2();
+    }
+
     boolean seeksKey() {
         return keySearches > 0;
     }

@@ -21,7 +21,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
@@ -71,7 +70,8 @@ public final class HttpServer implements AutoCloseable {
             loops.add(new Loop(worker, gateways.apply(worker), new Guard(authenticator), usage, memoryBytes,
                     limits.roomBytes()));
         }
-        placement = new Placement(loops.stream().<IntSupplier>map(loop -> loop::requestsStarted).toList());
+        placement = new Placement(
+                loops.stream().map(loop -> new Placement.Load(loop::requestsStarted, loop::multiplexed)).toList());
         acceptor = new Acceptor(Acceptor.bind(listener.address()), workers.getLast(), limits.connections(),
                 this::handOver);
         Gauge.builder("payledger.http.connections", acceptor, Acceptor::open).description("Open client connections")
@@ -99,7 +99,7 @@ public final class HttpServer implements AutoCloseable {
 
     /** Cuts each stream, and ends each other connection after its next answer, so that its caller connects anew, perhaps to another node. */
     public void releaseCallers() {
-        forEachConnection(Connection::release);
+        forEachConnection(Occupant::release);
     }
 
     /** Stops listening, gives the requests in flight a few seconds to finish, and closes every connection. It blocks. */
@@ -108,25 +108,28 @@ public final class HttpServer implements AutoCloseable {
         sweepers.forEach(sweeper -> sweeper.cancel(false));
         acceptor.stop();
         // Closing a connection between two requests could cut the second off, so the next answer closes it.
-        askEachToClose(Connection::closeAfterNext, LINGER_MILLIS);
-        askEachToClose(Connection::drain, DRAIN_MILLIS);
-        askEachToClose(Connection::close, DRAIN_MILLIS);
+        askEachToClose(Occupant::closeAfterNext, LINGER_MILLIS);
+        askEachToClose(Occupant::drain, DRAIN_MILLIS);
+        askEachToClose(Occupant::close, DRAIN_MILLIS);
         handshakes.shutdownNow();
     }
 
     private void handOver(SocketChannel channel) {
-        Loop loop = loops.get(placement.nextLoop());
-        loop.eventLoop().execute(() -> accept(channel, loop));
+        int place = placement.nextLoop();
+        loops.get(place).eventLoop().execute(() -> accept(channel, place));
     }
 
-    private void accept(SocketChannel channel, Loop loop) {
-        Socket socket = new Socket(channel, loop.eventLoop(), loop.input(),
-                () -> acceptor.closed(channel, loop.eventLoop()));
+    private void accept(SocketChannel channel, int place) {
+        Loop loop = loops.get(place);
+        Socket socket = new Socket(channel, loop.eventLoop(), loop.input(), () -> {
+            placement.closed(place);
+            acceptor.closed(channel, loop.eventLoop());
+        });
         Connection connection = new Connection(listener.tls() == null
                 ? socket
                 : new TlsSocket(socket, listener.tls().get().newEngine(ByteBufAllocator.DEFAULT),
                         sharedByTls.computeIfAbsent(loop, _ -> new TlsSocket.Shared(loop.eventLoop(), handshakes))),
-                loop, router);
+                loop, router, loop.occupancy());
         if (acceptor.isOverLimit() && !loop.occupancy().closeOne(System.nanoTime())) {
             connection.turnAway(
                     Problem.overloaded("this node has " + listener.limits().connections() + " connections open"));
@@ -139,7 +142,7 @@ public final class HttpServer implements AutoCloseable {
         loop.occupancy().all().forEach(connection -> connection.closeIfStalled(listener.limits(), now));
     }
 
-    private void askEachToClose(Consumer<Connection> request, int patienceMillis) {
+    private void askEachToClose(Consumer<Occupant> request, int patienceMillis) {
         if (acceptor.open() == 0) return;
         forEachConnection(request);
         long deadline = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(patienceMillis);
@@ -148,7 +151,7 @@ public final class HttpServer implements AutoCloseable {
         }
     }
 
-    private void forEachConnection(Consumer<Connection> request) {
+    private void forEachConnection(Consumer<Occupant> request) {
         loops.forEach(loop -> loop.eventLoop().execute(() -> loop.occupancy().all().forEach(request)));
     }
 

@@ -2,6 +2,7 @@ package org.payledger.server.http;
 
 import io.netty.handler.codec.http.HttpMethod;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,6 +95,7 @@ final class Intake implements RequestReader.Sink {
         stopWaiting(exchange);
         if (!exchange.opensStream()) return;
         stream = new CallReader(exchange.head());
+        connection.loop.countMultiplexed(1);
         if (exchange.bodyLength() > 0) stream.take(exchange.body(), 0, exchange.bodyLength());
     }
 
@@ -138,10 +140,14 @@ final class Intake implements RequestReader.Sink {
 
     /** Whether a write is among the requests that have not been parsed. Those before it have no bodies. */
     boolean hasWriteBehind() {
-        var text = new StringBuilder("\n");
+        return ("\n" + unparsedText()).contains("\nPOST ");
+    }
+
+    private String unparsedText() {
+        var text = new StringBuilder();
         reader.appendTo(text);
         arrivals.appendTo(text);
-        return text.indexOf("\nPOST ") >= 0;
+        return text.toString();
     }
 
     boolean isFarBehind() {
@@ -214,6 +220,7 @@ final class Intake implements RequestReader.Sink {
         if (waiting != null) waiting.release();
         waiting = null;
         open = false;
+        if (stream != null) connection.loop.countMultiplexed(-1);
         stream = null;
     }
 
@@ -259,6 +266,10 @@ final class Intake implements RequestReader.Sink {
     // Each step returns false if it needs more bytes.
 
     private boolean nextRequest() {
+        if (!everRequested && reader.startsWith(Http2Session.PREFACE)) {
+            connection.becomeHttp2(unparsedText().getBytes(StandardCharsets.ISO_8859_1), router, turnedAway);
+            return true;
+        }
         MessageHead head;
         try {
             head = reader.nextHead();

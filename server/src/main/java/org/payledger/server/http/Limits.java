@@ -23,6 +23,8 @@ public record Limits(int connections, long memoryBytes, int roomBytes, Duration 
     public static final int LARGE_BODY_BYTES = 4 << 20;
     public static final int CALL_BYTES = 2 * BODY_BYTES;
     public static final int JSON_DEPTH = 32;
+    /** How many requests one connection of HTTP/2 may have open. */
+    public static final int HTTP2_REQUESTS = 4096;
     private static final int MOST_CONNECTIONS = 16_384;
 
     /** Connections get an eighth of the heap. */

@@ -38,6 +38,7 @@ final class Loop {
     private final ByteBuffer input = ByteBuffer.allocateDirect(Socket.READ_BYTES);
     private final AnswerWriter writer = new AnswerWriter();
     private final RequestLog log = new RequestLog(LoggerFactory.getLogger(RequestLog.class)::info);
+    private final Output staging = new Output();
     private final Occupancy occupancy;
     private final Admission[] lanes;
     /** Connections with something to parse or to send. */
@@ -54,6 +55,7 @@ final class Loop {
     private long readySinceNanos;
     private int parsedAtOnce;
     private int requestsStarted;
+    private int multiplexed;
 
     Loop(IoEventLoop eventLoop, Gateway gateway, Guard guard, Usage usage, long memoryBytes, int roomBytes) {
         this.guard = guard;
@@ -96,6 +98,11 @@ final class Loop {
     /** What every socket reads into. */
     ByteBuffer input() {
         return input;
+    }
+
+    /** Where a request of HTTP/2 is put together. It is empty between reads. */
+    Output staging() {
+        return staging;
     }
 
     AnswerWriter writer() {
@@ -141,6 +148,16 @@ final class Loop {
     /** May be stale when read from another thread. */
     int requestsStarted() {
         return requestsStarted;
+    }
+
+    /** Counts a stream, or a connection of HTTP/2, that has opened or closed. */
+    void countMultiplexed(int change) {
+        multiplexed += change;
+    }
+
+    /** May be stale when read from another thread. */
+    int multiplexed() {
+        return multiplexed;
     }
 
     /** May be stale when read from another thread. */

@@ -12,39 +12,43 @@ import java.util.SequencedSet;
  * The connections of one event loop and the memory that they hold, and who gives way when either runs short. A
  * <b>stranger</b> is a connection that has yet to show a good API key or signature.
  */
-final class Occupancy {
+final class Occupancy implements Occupant.Roster {
     /** Strangers keep this share of the connections, since every caller begins as one. */
     private static final int STRANGERS_SHARE = 8;
     private static final long QUIET_NANOS = SECONDS.toNanos(1);
     private static final int MOST_LOOKS = 32;
 
-    private record Holder(Connection connection, double byteNanos) {}
+    private record Holder(Occupant connection, double byteNanos) {}
 
     private final long memoryBytes;
-    private final SequencedSet<Connection> strangers = new LinkedHashSet<>();
-    private final SequencedSet<Connection> known = new LinkedHashSet<>();
+    private final SequencedSet<Occupant> strangers = new LinkedHashSet<>();
+    private final SequencedSet<Occupant> known = new LinkedHashSet<>();
     private long heldBytes;
 
     Occupancy(long memoryBytes) {
         this.memoryBytes = memoryBytes;
     }
 
-    void add(Connection stranger) {
+    @Override
+    public void add(Occupant stranger) {
         strangers.add(stranger);
     }
 
-    void recognize(Connection connection) {
+    @Override
+    public void recognize(Occupant connection) {
         if (strangers.remove(connection)) known.add(connection);
     }
 
-    void remove(Connection connection) {
+    @Override
+    public void remove(Occupant connection) {
         if (!strangers.remove(connection)) known.remove(connection);
     }
 
-    /** A copy, which stays as it is when connections close. */
-    List<Connection> all() {
-        List<Connection> all = new ArrayList<>(strangers);
-        all.addAll(known);
+    /** A copy, which stays as it is when connections close. It has the requests of HTTP/2 too. */
+    List<Occupant> all() {
+        List<Occupant> all = new ArrayList<>();
+        strangers.forEach(occupant -> occupant.addTo(all));
+        known.forEach(occupant -> occupant.addTo(all));
         return all;
     }
 
@@ -61,7 +65,7 @@ final class Occupancy {
 
     private boolean closeQuiet(long nowNanos) {
         for (int looks = Math.min(MOST_LOOKS, known.size()); looks > 0; looks--) {
-            Connection next = known.removeFirst();
+            Occupant next = known.removeFirst();
             if (next.quietNanos(nowNanos) > QUIET_NANOS) {
                 next.close();
                 return true;

@@ -44,7 +44,7 @@ final class Outbox {
     private long restBytes;
     /** Whether the head of a stream's response has been written. */
     private boolean streaming;
-    /** Whether that response is in chunks. In HTTP/1.0 it ends with the connection instead. */
+    /** Whether that response is in chunks. */
     private boolean chunked;
     private boolean ended;
     private boolean heardSinceWrite;
@@ -109,6 +109,7 @@ final class Outbox {
         if (!streaming || ended) return;
         ended = true;
         if (chunked) flush(reserve(AnswerWriter.LAST_CHUNK.length).writeBytes(AnswerWriter.LAST_CHUNK));
+        else if (connection.isHttp2()) flush(reserve(0));
     }
 
     void drained() {
@@ -189,6 +190,8 @@ final class Outbox {
             exchange.later = null;
             if (first == null) last = null;
         }
+        if (!exchange.isBegun && !exchange.isCall && transport instanceof Http2Request request)
+            request.beginAnswer(writer.http2Head(connection.loop.nowNanos()));
         int bytes = writer.prepare(exchange, connection.loop.nowNanos());
         if (chunked && chunkStart == NO_CHUNK) {
             ByteBuf out = reserve(CHUNK_HEAD_BYTES + bytes + 2);
@@ -199,7 +202,7 @@ final class Outbox {
         writer.write(exchange, out);
         nextBytes = out.writerIndex();
         streaming |= writer.opensStream();
-        chunked |= writer.opensStream() && !exchange.isVersion10;
+        chunked |= writer.opensStream() && exchange.takesChunks();
         exchange.isBegun = true;
         ended = !streaming && !exchange.keepAlive && rest == null;
     }
@@ -223,6 +226,6 @@ final class Outbox {
         heardSinceWrite = false;
         wroteNanos = connection.loop.nowNanos();
         writingBytes = bytes;
-        if (transport.write(out)) writingBytes = 0;
+        if (ended ? transport.writeLast(out) : transport.write(out)) writingBytes = 0;
     }
 }

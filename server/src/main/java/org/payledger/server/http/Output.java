@@ -1,5 +1,7 @@
 package org.payledger.server.http;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.util.AsciiString;
 import java.util.Arrays;
 
 /** A growing array of text, which is used again and again, and so stays in the processor's cache. */
@@ -41,6 +43,20 @@ final class Output {
         reserve(text.length);
         System.arraycopy(text, 0, bytes, size, text.length);
         size += text.length;
+        return this;
+    }
+
+    Output put(AsciiString text) {
+        reserve(text.length());
+        text.copy(0, bytes, size, text.length());
+        size += text.length();
+        return this;
+    }
+
+    Output put(ByteBuf text) {
+        reserve(text.readableBytes());
+        text.getBytes(text.readerIndex(), bytes, size, text.readableBytes());
+        size += text.readableBytes();
         return this;
     }
 

@@ -65,6 +65,11 @@ final class Socket implements Transport, NioIoHandle {
     }
 
     @Override
+    public void passTo(Receiver other) {
+        receiver = other;
+    }
+
+    @Override
     public boolean write(ByteBuf bytes) {
         if (closed || unsent != null) {
             if (unsent != null) unsent.writeBytes(bytes);
@@ -126,14 +131,13 @@ final class Socket implements Transport, NioIoHandle {
 
     @Override
     public void handle(IoRegistration ignored, IoEvent event) {
-        Receiver to = Objects.requireNonNull(receiver);
         NioIoOps ready = ((NioIoEvent) event).ops();
         try {
             if (ready.contains(NioIoOps.WRITE) && unsent != null && send(unsent)) {
                 listen();
-                to.drained();
+                Objects.requireNonNull(receiver).drained();
             }
-            if (ready.contains(NioIoOps.READ)) read(to);
+            if (ready.contains(NioIoOps.READ)) read();
         } catch (IOException | RuntimeException e) {
             fail(e);
         }
@@ -149,9 +153,10 @@ final class Socket implements Transport, NioIoHandle {
     }
 
     /** A read that does not fill the buffer has emptied the socket, so most requests take one system call. */
-    private void read(Receiver to) throws IOException {
+    private void read() throws IOException {
         for (int reads = 0, length = READ_BYTES; length == READ_BYTES && reads < READS_PER_POLL && reading
                 && !closed; reads++) {
+            Receiver to = Objects.requireNonNull(receiver);
             length = channel.read(input.clear());
             if (length > 0) to.received(input.flip());
             if (length < 0) {

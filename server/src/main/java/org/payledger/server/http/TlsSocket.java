@@ -2,6 +2,7 @@ package org.payledger.server.http;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.util.ReferenceCountUtil;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
@@ -58,12 +59,22 @@ final class TlsSocket implements Transport, Transport.Receiver {
         this.socket = socket;
         this.engine = engine;
         this.shared = shared;
+        // An empty name chooses nothing, and the caller then speaks HTTP/1.1.
+        engine.setHandshakeApplicationProtocolSelector(
+                (_, offered) -> offered.contains(ApplicationProtocolNames.HTTP_2)
+                        ? ApplicationProtocolNames.HTTP_2
+                        : "");
     }
 
     @Override
     public void open(Receiver receiver) {
         this.receiver = receiver;
         socket.open(this);
+    }
+
+    @Override
+    public void passTo(Receiver other) {
+        receiver = other;
     }
 
     @Override

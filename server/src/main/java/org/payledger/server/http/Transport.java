@@ -4,8 +4,8 @@ import io.netty.buffer.ByteBuf;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
 
-/** The bytes of one connection, in plain text or through TLS. It belongs to one event loop. */
-sealed interface Transport permits Socket, TlsSocket {
+/** The bytes of one connection, in plain text, through TLS, or in a stream of HTTP/2. It belongs to one event loop. */
+sealed interface Transport permits Socket, TlsSocket, Http2Request {
     /** What hears from a transport. */
     interface Receiver {
         /** @param bytes good only until this returns */
@@ -24,8 +24,16 @@ sealed interface Transport permits Socket, TlsSocket {
     /** Begins to read. */
     void open(Receiver receiver);
 
+    /** Has another hear from it from now on. */
+    void passTo(Receiver other);
+
     /** Takes over the buffer, and returns whether all has gone. If not, it is either drained or closed later. */
     boolean write(ByteBuf bytes);
+
+    /** The same for the end of the last answer. */
+    default boolean writeLast(ByteBuf bytes) {
+        return write(bytes);
+    }
 
     /** While this is off, what the caller sends waits in the kernel. */
     void setReading(boolean reading);

@@ -47,6 +47,10 @@ abstract class Unparsed {
         return bytes.length;
     }
 
+    final boolean startsWith(byte[] prefix) {
+        return Arrays.equals(bytes, start, Math.min(end, start + prefix.length), prefix, 0, prefix.length);
+    }
+
     final void appendTo(StringBuilder text) {
         text.append(new String(bytes, start, end - start, StandardCharsets.ISO_8859_1));
     }

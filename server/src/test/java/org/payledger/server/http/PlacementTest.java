@@ -8,7 +8,9 @@ import org.junit.jupiter.api.Test;
 
 class PlacementTest {
     private final int[] requests = new int[3];
-    private final Placement placement = new Placement(List.of(() -> requests[0], () -> requests[1], () -> requests[2]));
+    private final int[] multiplexed = new int[3];
+    private final Placement placement = new Placement(IntStream.range(0, 3)
+            .mapToObj(loop -> new Placement.Load(() -> requests[loop], () -> multiplexed[loop])).toList());
 
     @Test
     void quietLoopsTakeNewConnectionsInTurn() {
@@ -22,10 +24,22 @@ class PlacementTest {
     void aLoopWithABusyStreamGetsNoConnectionWhileOthersAreIdle() {
         requests[1] += 20_000;
         placement.review();
-        assertThat(next(6)).containsExactly(2, 0, 2, 0, 2, 0);
+        List<Integer> chosen = next(6);
+        assertThat(chosen).containsExactly(2, 0, 2, 0, 2, 0);
 
+        chosen.forEach(placement::closed);
         placement.review();
         assertThat(next(3)).containsExactlyInAnyOrder(0, 1, 2);
+    }
+
+    @Test
+    void quietStreamsGetLoopsOfTheirOwnWhateverComesBetweenThem() {
+        for (int stream = 0; stream < 3; stream++) {
+            multiplexed[placement.nextLoop()]++;
+            next(2).forEach(placement::closed);
+            placement.review();
+        }
+        assertThat(multiplexed).containsExactly(1, 1, 1);
     }
 
     @Test

@@ -45,9 +45,10 @@ class BenchCommandTest {
                 out.toString());
     }
 
-    @Test
-    void checksTheStandardMixOnItsOwnClusterWhileANodeDies() {
-        Run run = bench(new StringWriter(), SMALL + " --kill-node 0 --shards 3 --scratch", dir.toString());
+    @ParameterizedTest
+    @ValueSource(strings = {"", " --http2"})
+    void checksTheStandardMixOnItsOwnClusterWhileANodeDies(String protocol) {
+        Run run = bench(new StringWriter(), SMALL + protocol + " --kill-node 0 --shards 3 --scratch", dir.toString());
         assertThat(run.exit()).as(run.out()).isZero();
         assertThat(run.json().at("/steps/0/latencies").findValuesAsString("request"))
                 .contains("payment", "customer_read", "merchant_read", "look_up");

@@ -63,7 +63,7 @@ final class HttpCaller implements Caller {
     /** For a client whose requests bring their own keys. */
     static LoadSettings withoutKey(LoadSettings settings) {
         return new LoadSettings(settings.urls(), null, settings.connections(), settings.pipeline(), settings.timeout(),
-                settings.trusted());
+                settings.trusted(), settings.http2());
     }
 
     EventLoop loop() {
