@@ -23,8 +23,9 @@ public class Pay {
         ledger.createAccount(NewAccount.merchant("java-shop", "USD")).join().orThrow();
 
         // The key comes from the order, so it is the same after a crash.
-        String key = Keys.tagged("java-customer", "order-1001");
-        Outcome<Payment> outcome = ledger.pay(key, new NewPayment("java-customer", "java-shop", 2_500, 75, "USD")).join();
+        var payment = new NewPayment("java-customer", "java-shop", 2_500, 75, "USD");
+        String key = Keys.tagged(payment, "order-1001");
+        Outcome<Payment> outcome = ledger.pay(key, payment).join();
 
         if (outcome instanceof Outcome.Applied<Payment> applied) {
             System.out.println((applied.replayed() ? "already paid " : "paid ") + applied.value().id());

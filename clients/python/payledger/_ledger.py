@@ -31,8 +31,18 @@ _MINIMAL_END = ',"headers":{"prefer":"return=minimal"}}'
 _encode = json.JSONEncoder(separators=(",", ":"), ensure_ascii=False, allow_nan=False, check_circular=False).encode
 
 
-def tagged_key(payer: str, order: str) -> str:
-    """Tags a key with its payer, which saves a commit. The same order under another payer is another key."""
+def tagged_key(payer: str | api.NewPayment | api.NewHold | api.NewTransfer, order: str) -> str:
+    """Tags a key with an account, or with a request's payer, which saves a commit.
+
+    The same order under another payer is another key. A card with no customer needs no tag, so its key is the order.
+    No release will change what this gives.
+    """
+    if isinstance(payer, Mapping):
+        request = cast(Mapping[str, str], payer)
+        if "from" in request:
+            is_from_outside = request["from"].startswith(("funding:", "processor:"))
+            return tagged_key(request["to" if is_from_outside else "from"], order)
+        return _text("an order", order) if request.get("customer") is None else tagged_key(request["customer"], order)
     return f"{{{_text('a payer', payer)}}}{_text('an order', order)}"
 
 

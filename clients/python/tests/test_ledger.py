@@ -6,13 +6,23 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
-from payledger import Ledger, Problem, Unknown, or_raise
+from payledger import Ledger, Problem, Unknown, or_raise, tagged_key
 from payledger._routing import key_target
-from payledger.documents import NewPayment
+from payledger.documents import NewPayment, NewTransfer
 
 from .fake_node import FakeNode, applied, failed
 
 PAYMENT = NewPayment(customer="ann", merchant="shop", amount=1, fee=0, currency="USD")
+
+
+class TaggedKeyTest(unittest.TestCase):
+    def test_a_request_is_tagged_with_its_payer(self) -> None:
+        card = NewPayment(processor="acme", merchant="shop", amount=1, fee=0, currency="USD")
+        self.assertEqual(tagged_key(PAYMENT, "1"), "{ann}1")
+        self.assertEqual(tagged_key(card, "1"), "1")
+        for source, key in ("shop", "{shop}1"), ("funding:USD", "{ann}1"), ("processor:acme:USD", "{ann}1"):
+            transfer: NewTransfer = {"from": source, "to": "ann", "amount": 1, "currency": "USD"}
+            self.assertEqual(tagged_key(transfer, "1"), key)
 
 
 class LedgerTest(unittest.IsolatedAsyncioTestCase):

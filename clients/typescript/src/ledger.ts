@@ -58,9 +58,14 @@ type Reader<T> = (body: JsonObject) => T | undefined;
 const PAGE_ROWS = 1000;
 const SECRET_PREFIX = 'whsec_';
 
-/** Tags a key with its payer, which saves a commit. The same id under another payer is another key. */
-export function taggedKey(payer: string, id: string): string {
-  return `{${text('a payer', payer)}}${text('an id', id)}`;
+/**
+ * Tags an id with an account, or with a request's payer, which saves a commit. The same id under another payer is another key.
+ * A card with no customer needs no tag, so its key is the id. No release will change what this gives.
+ */
+export function taggedKey(payer: string | api.NewPayment | api.NewHold | api.NewTransfer, id: string): string {
+  if (typeof payer !== 'object') return `{${text('a payer', payer)}}${text('an id', id)}`;
+  if ('from' in payer) return taggedKey(/^(funding|processor):/.test(payer.from) ? payer.to : payer.from, id);
+  return typeof payer.customer === 'string' ? taggedKey(payer.customer, id) : text('an id', id);
 }
 
 /**

@@ -177,3 +177,12 @@ test('settings and arguments that cannot be sent throw at once', async (t) => {
   assert.throws(() => ledger.pay('k', PAYMENT, { timeoutMs: 0 }), /timeoutMs/);
   assert.throws(() => taggedKey('ann', undefined as unknown as string), /an id/);
 });
+
+test('a request is tagged with its payer', () => {
+  const money = { amount: 1, currency: 'USD' };
+  assert.equal(taggedKey({ customer: 'ann', merchant: 'shop', fee: 0, ...money }, '1'), '{ann}1');
+  assert.equal(taggedKey({ processor: 'acme', merchant: 'shop', fee: 0, ...money }, '1'), '1');
+  assert.equal(taggedKey({ from: 'shop', to: 'ann', ...money }, '1'), '{shop}1');
+  assert.equal(taggedKey({ from: 'funding:USD', to: 'ann', ...money }, '1'), '{ann}1');
+  assert.equal(taggedKey({ from: 'processor:acme:USD', to: 'ann', ...money }, '1'), '{ann}1');
+});

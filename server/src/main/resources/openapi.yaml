@@ -1396,7 +1396,7 @@ components:
       required: true
       description: >-
         Bare or quoted. A new key may not begin or end with a space, nor begin with a double quote. A key that starts
-        `{account}` with the payer's id saves one step.
+        `{account}` with the payer's id saves one commit. That tag is part of the key, so the same text under another tag pays again.
       schema: {$ref: '#/components/schemas/Key'}
     Prefer:
       name: Prefer
