@@ -24,8 +24,12 @@ import org.jspecify.annotations.Nullable;
  * greetings. All of it has a fixed size. On success this handler gives way to a {@link SocketConnection}.
  */
 final class Handshake extends ByteToMessageDecoder {
-    /** Who this end is. */
-    record Identity(int node, long process, byte[] secret) {}
+    /**
+     * Who this end is.
+     *
+     * @param secrets those that a peer may prove, of which this end proves the first
+     */
+    record Identity(int node, long process, List<byte[]> secrets) {}
 
     /**
      * Versions cover the framing of messages, whose contents follow the cluster's version. Ranges must meet. All since 4 are
@@ -45,16 +49,18 @@ final class Handshake extends ByteToMessageDecoder {
     private static final String ALGORITHM = "HmacSHA256";
     private static final SecureRandom RANDOM = new SecureRandom();
 
-    private final byte[] secret;
+    private final List<byte[]> secrets;
+    private final Provenance provenance;
     private final boolean connecting;
     private final CompletableFuture<Connection> result;
     private final byte[] ours;
     private byte @Nullable [] theirs;
 
-    Handshake(Identity self, boolean connecting, CompletableFuture<Connection> result) {
+    Handshake(Identity self, boolean connecting, Provenance provenance, CompletableFuture<Connection> result) {
+        this.provenance = provenance;
         this.connecting = connecting;
         this.result = result;
-        secret = self.secret();
+        secrets = self.secrets();
         byte[] nonce = new byte[NONCE_BYTES];
         RANDOM.nextBytes(nonce);
         ours = ByteBuffer.allocate(GREETING_BYTES).putInt(MAGIC).putInt(OLDEST_VERSION).putInt(NEWEST_VERSION)
@@ -77,16 +83,15 @@ final class Handshake extends ByteToMessageDecoder {
             if (in.readableBytes() < GREETING_BYTES) return;
             theirs = new byte[GREETING_BYTES];
             in.readBytes(theirs);
-            context.writeAndFlush(Unpooled.wrappedBuffer(proof(connecting, ours, theirs)));
+            context.writeAndFlush(Unpooled.wrappedBuffer(proof(secrets.getFirst(), connecting, ours, theirs)));
         } else if (in.readableBytes() >= PROOF_BYTES) {
             byte[] given = new byte[PROOF_BYTES];
             in.readBytes(given);
-            if (!MessageDigest.isEqual(given, proof(!connecting, theirs, ours))) {
-                throw new DecoderException("it does not hold this cluster's peer secret");
-            }
+            byte[] proved = secretBehind(given, theirs);
             ByteBuffer greeting = ByteBuffer.wrap(theirs).position(NODE_OFFSET);
             var connection = new SocketConnection(context.channel(), greeting.getInt(), greeting.getLong(),
                     Math.max(0, NEWEST_VERSION - greeting.getInt(2 * Integer.BYTES)));
+            provenance.add(context.channel(), connection.node(), proved);
             context.pipeline().addLast(connection).remove(this);
             result.complete(connection);
         }
@@ -123,7 +128,15 @@ final class Handshake extends ByteToMessageDecoder {
         }
     }
 
-    private byte[] proof(boolean proverConnects, byte[] prover, byte[] verifier) throws GeneralSecurityException {
+    private byte[] secretBehind(byte[] given, byte[] greeting) throws GeneralSecurityException {
+        for (byte[] secret : secrets) {
+            if (MessageDigest.isEqual(given, proof(secret, !connecting, greeting, ours))) return secret;
+        }
+        throw new DecoderException("it does not hold this cluster's peer secret");
+    }
+
+    private static byte[] proof(byte[] secret, boolean proverConnects, byte[] prover, byte[] verifier)
+            throws GeneralSecurityException {
         var mac = Mac.getInstance(ALGORITHM);
         mac.init(new SecretKeySpec(secret, ALGORITHM));
         mac.update((byte) (proverConnects ? 1 : 0));

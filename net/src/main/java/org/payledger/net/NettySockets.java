@@ -21,6 +21,7 @@ import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -49,8 +50,9 @@ public final class NettySockets implements Sockets {
     /** A read that is as large as what has arrived takes it in one system call. */
     private static final int LARGEST_READ_BYTES = 1 << 20;
 
-    private final Handshake.Identity self;
-    private final @Nullable Tls tls;
+    private volatile Handshake.Identity self;
+    private volatile @Nullable Tls tls;
+    private final Provenance provenance = new Provenance();
     private final Directory directory;
     private final NettyLoops loops;
     private final ChannelFactory<Channel> sockets;
@@ -63,10 +65,28 @@ public final class NettySockets implements Sockets {
     NettySockets(int node, byte[] secret, @Nullable Tls tls, Directory directory, NettyLoops loops,
             ChannelFactory<Channel> sockets) {
         this.sockets = sockets;
-        self = new Handshake.Identity(node, new SecureRandom().nextLong(), secret.clone());
+        self = new Handshake.Identity(node, new SecureRandom().nextLong(), List.of(secret.clone()));
         this.tls = tls;
         this.directory = directory;
         this.loops = loops;
+    }
+
+    /**
+     * Changes what later connections are made with. One thread at a time may call it.
+     *
+     * @param secrets those that peers may prove, of which this node proves the first
+     */
+    public void use(List<byte[]> secrets, @Nullable Tls next) {
+        self = new Handshake.Identity(self.node(), self.process(), List.copyOf(secrets));
+        tls = next;
+    }
+
+    /**
+     * Closes the connections on which one peer proved a secret that is no longer in use, and names that peer. To close all
+     * at once would cut this node off for a moment.
+     */
+    public OptionalInt closeOneOutdatedPeer() {
+        return provenance.closeOneOutside(self.secrets());
     }
 
     /** The number by which peers know this process. */
@@ -168,10 +188,11 @@ public final class NettySockets implements Sockets {
 
         private void greet(Channel channel) {
             channel.writeAndFlush(Unpooled.wrappedBuffer(new byte[]{firstByte}));
-            if (tls != null) {
+            Tls current = tls;
+            if (current != null) {
                 // A certificate names a host without the dot that makes a name absolute.
                 String name = directory.nameOf(node, address).replaceFirst("\\.$", "");
-                channel.pipeline().addLast(tls.connecting().newHandler(channel.alloc(), name, address.port()));
+                channel.pipeline().addLast(current.connecting().newHandler(channel.alloc(), name, address.port()));
             }
             var greeted = new CompletableFuture<Connection>();
             greeted.whenComplete((connection, failure) -> {
@@ -185,7 +206,7 @@ public final class NettySockets implements Sockets {
                             new DecoderException("its address is answered by node " + connection.node()));
                 }
             });
-            channel.pipeline().addLast(new Handshake(self, true, greeted));
+            channel.pipeline().addLast(new Handshake(self, true, provenance, greeted));
         }
     }
 
@@ -242,8 +263,9 @@ public final class NettySockets implements Sockets {
                 }
             });
             channel.pipeline().remove(this);
-            if (tls != null) channel.pipeline().addLast(tls.accepting().newHandler(channel.alloc()));
-            channel.pipeline().addLast(new Handshake(self, false, greeted)).fireChannelRead(rest)
+            Tls current = tls;
+            if (current != null) channel.pipeline().addLast(current.accepting().newHandler(channel.alloc()));
+            channel.pipeline().addLast(new Handshake(self, false, provenance, greeted)).fireChannelRead(rest)
                     .fireChannelReadComplete();
             channel.config().setAutoRead(true);
         }

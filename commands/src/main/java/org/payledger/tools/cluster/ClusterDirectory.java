@@ -236,7 +236,7 @@ public record ClusterDirectory(Path root) {
         else if (security.tls()) Authority.create(root.resolve(AUTHORITY), authorityKey());
         Site first = sites.getFirst();
         boolean exposed = !security.tls() && sites.stream().anyMatch(site -> !site.http().isLoopback());
-        var model = new NodeConfig(NodeConfig.FORMAT, 0, first.http(), first.peer(), Secrets.newSecret(), null,
+        var model = new NodeConfig(NodeConfig.FORMAT, 0, first.http(), first.peer(), Secrets.newSecret(), null, null,
                 security.tls() ? NodeFiles.TLS : null,
                 exposed ? true : null, Secrets.hash(access.apiKey()), List.of(access.webhookSecret()), null, null,
                 null);

@@ -7,8 +7,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.Actor;
 import org.payledger.server.auth.Secrets;
@@ -42,17 +44,17 @@ public final class JoinRoutes {
             String seal) {}
 
     private final JoinTokens tokens;
-    private final NodeConfig config;
+    private final Supplier<NodeConfig> configs;
     private final String jvmOptions;
-    private final @Nullable String authority;
+    private final Supplier<Optional<String>> authorities;
 
-    /** It reads the node's files, and so blocks. */
-    public JoinRoutes(ClusterContext node, NodeDirectory directory, NodeConfig config) throws IOException {
+    /** It reads the node's files, and so blocks. The suppliers give what the node has read last. */
+    public JoinRoutes(ClusterContext node, NodeDirectory directory, Supplier<NodeConfig> configs,
+            Supplier<Optional<String>> authorities) throws IOException {
         tokens = new JoinTokens(node);
-        this.config = config;
+        this.configs = configs;
+        this.authorities = authorities;
         jvmOptions = Disk.readText(directory.jvmOptions());
-        NodeConfig.TlsFiles tls = config.tls();
-        authority = tls == null ? null : Disk.readText(directory.root().resolve(tls.authority()));
     }
 
     public void addTo(Routes routes) {
@@ -68,8 +70,9 @@ public final class JoinRoutes {
     private CompletableFuture<Response> issue(Request request) {
         long life = request.fields("life_seconds").integer("life_seconds", 1, LONGEST_LIFE_SECONDS,
                 DEFAULT_LIFE_SECONDS);
-        String token = Secrets.newJoinToken(config.peerSecret());
-        String seal = Secrets.sealOf(config.peerSecret(), token);
+        String secret = configs.get().peerSecret();
+        String token = Secrets.newJoinToken(secret);
+        String seal = Secrets.sealOf(secret, token);
         return answer(tokens.issue(token, SECONDS.toMicros(life), Actor.of(request.actor()))
                 .thenApply(expires -> Map.of("id", JoinTokens.idOf(token), "token", token, "seal", seal, "expires_at",
                         Instant.EPOCH.plus(expires, ChronoUnit.MICROS).truncatedTo(ChronoUnit.SECONDS).toString())));
@@ -79,8 +82,10 @@ public final class JoinRoutes {
         Fields body = request.fields("token", "attempt", "url", "peer", "zone", "takes_replicas", "oldest_version",
                 "newest_version");
         String token = body.string("token");
-        if (!Secrets.isJoinTokenOf(config.peerSecret(), token))
-            throw Problem.unauthorized("the token is not one of this cluster's");
+        NodeConfig config = configs.get();
+        String authority = authorities.get().orElse(null);
+        String secret = config.peerSecrets().stream().filter(each -> Secrets.isJoinTokenOf(each, token)).findFirst()
+                .orElseThrow(() -> Problem.unauthorized("the token is not one of this cluster's"));
         String attempt = body.string("attempt");
         if (attempt.length() < SHORTEST_ATTEMPT)
             throw body.invalid("attempt", "needs at least " + SHORTEST_ATTEMPT + " random characters");
@@ -94,7 +99,7 @@ public final class JoinRoutes {
                     : "the nodes use TLS, and the new one has no certificate");
         }
         return answer(tokens.admit(token, applicant).thenApply(admitted -> new Welcome(admitted.node(), admitted.map(),
-                config, jvmOptions, authority, Secrets.sealOf(config.peerSecret(), token))));
+                config, jvmOptions, authority, Secrets.sealOf(secret, token))));
     }
 
     private static CompletableFuture<Response> answer(CompletableFuture<?> result) {

@@ -15,6 +15,7 @@ import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -44,8 +45,9 @@ public record CertificateExpiry(Instant time) {
                 .orElseGet(() -> Collections.min(sent.stream().map(one -> one.getNotAfter().toInstant()).toList())));
     }
 
-    public void addTo(MeterRegistry registry, InstantSource clock) {
-        Gauge.builder("payledger.certificate.remaining", () -> clock.instant().until(time, ChronoUnit.SECONDS))
+    public static void addTo(MeterRegistry registry, InstantSource clock, Supplier<CertificateExpiry> current) {
+        Gauge.builder("payledger.certificate.remaining",
+                () -> clock.instant().until(current.get().time, ChronoUnit.SECONDS))
                 .baseUnit("seconds").description("How long this node's certificate, or its authority's, has left")
                 .register(registry);
     }
@@ -55,7 +57,7 @@ public record CertificateExpiry(Instant time) {
         return now.isBefore(time)
                 ? List.of()
                 : List.of("Its certificate or its authority's expired at " + time
-                        + ", so no client or peer can connect. Renew it, and restart the node.");
+                        + ", so no client or peer can connect. Renew it.");
     }
 
     /** The file may hold a key too, which the JDK's reader would not pass over. */

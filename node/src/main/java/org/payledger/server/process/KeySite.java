@@ -3,6 +3,7 @@ package org.payledger.server.process;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.payledger.runtime.Loop;
 import org.payledger.server.auth.ApiKey;
 import org.payledger.server.auth.KeyCluster;
@@ -14,6 +15,7 @@ import org.payledger.server.cluster.FirstShardTrouble;
 import org.payledger.server.cluster.Member;
 import org.payledger.server.cluster.NodeReport;
 import org.payledger.server.config.ConfigFiles;
+import org.payledger.server.config.NodeConfig;
 import org.payledger.server.config.NodeDirectory;
 import org.payledger.server.http.Permission;
 import org.payledger.server.shipping.Archiver;
@@ -25,14 +27,15 @@ final class KeySite implements KeyCluster {
     private final Archiver archiver;
     private final FirstShardTrouble trouble;
     private final NodeDirectory directory;
-    private final String peerSecret;
+    private final Supplier<NodeConfig> config;
 
-    KeySite(ClusterContext node, Census census, Archiver archiver, NodeDirectory directory, String peerSecret) {
+    KeySite(ClusterContext node, Census census, Archiver archiver, NodeDirectory directory,
+            Supplier<NodeConfig> config) {
         this.directory = directory;
         this.node = node;
         this.census = census;
         this.archiver = archiver;
-        this.peerSecret = peerSecret;
+        this.config = config;
         trouble = new FirstShardTrouble(node.loop(), node.maps(), census);
     }
 
@@ -90,7 +93,12 @@ final class KeySite implements KeyCluster {
     }
 
     @Override
-    public String voucherFor(String key) {
-        return Secrets.voucher(peerSecret, key);
+    public String id() {
+        return node.maps().current().cluster();
+    }
+
+    @Override
+    public List<String> vouchersFor(String key) {
+        return config.get().peerSecrets().stream().map(secret -> Secrets.voucher(secret, key)).toList();
     }
 }

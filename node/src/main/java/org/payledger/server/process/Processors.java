@@ -37,6 +37,13 @@ final class Processors implements AutoCloseable {
         }
     }
 
+    /** A section that has come or gone takes a restart. */
+    void useSecretsOf(NodeConfig config) {
+        if (stripe != null && config.stripe() != null) stripe.useSecretsOf(config.stripe());
+        HealingConfig healing = requireNonNullElse(config.healing(), HealingConfig.DEFAULT);
+        if (remote != null && healing.url() != null) remote.useKey(healing.url(), healing.apiKey());
+    }
+
     List<String> eventLists() {
         return healers.stream().map(Healer::listName).toList();
     }

@@ -87,7 +87,7 @@ public final class Server implements AutoCloseable {
     private final Tuning tuning;
     private final Node node;
     private final ClockAlarms clockAlarms;
-    private final CertificateExpiry expiry;
+    private final Credentials credentials;
     private final Auditor auditor;
     private final Processors processors;
     private volatile @Nullable ApiServer api;
@@ -115,9 +115,9 @@ public final class Server implements AutoCloseable {
         directory.requireOneFileSystem();
         NativeLibraries.load(directory.data());
         FirstStates.fetch(directory, config.node(), maps.current());
-        var certificates = Certificates.load(directory, config);
-        expiry = certificates.expiry();
-        expiry.addTo(registry, InstantSource.system());
+        directory.adoptEarlierWitness(config);
+        credentials = new Credentials(directory, config);
+        CertificateExpiry.addTo(registry, InstantSource.system(), this::expiry);
         ClusterSize.addTo(registry, maps);
         new JvmMemoryMetrics().bindTo(registry);
         new ProcessorMetrics().bindTo(registry);
@@ -125,7 +125,11 @@ public final class Server implements AutoCloseable {
 
         var loops = keep(new NettyLoops(tuning.loopCount(), tuning.perPacket()));
         Loop first = loops.loops().first();
-        Node.Environment environment = connect(loops, maps, certificates);
+        var sockets = new NettySockets(config.node(), config.peerSecret().getBytes(UTF_8), null,
+                new PeerDirectory(() -> maps.current().members(), requireNonNullElse(config.peerOverrides(), Map.of())),
+                loops);
+        credentials.giveTo(sockets);
+        Node.Environment environment = connect(loops, maps, sockets);
         if (maps.unsupported().isDone()) throw new IOException(maps.unsupported().join());
         node = CompletableFuture.supplyAsync(() -> new Node(environment), first).join();
         started.push(() -> await(node.close(), CLOSE_MILLIS));
@@ -144,7 +148,7 @@ public final class Server implements AutoCloseable {
         keep(new Chore(first, "check the clocks", Duration.ofSeconds(1),
                 () -> clockCheck.round(hosts.all().stream().filter(ShardHost::leads).map(ShardHost::number).toList())));
         keep(new Chore(first, "give way if the certificate has expired", Duration.ofSeconds(1), () -> {
-            hosts.all().forEach(host -> host.fitness().shun(!expiry.problems(Instant.now()).isEmpty()));
+            hosts.all().forEach(host -> host.fitness().shun(!expiry().problems(Instant.now()).isEmpty()));
             return Chore.DONE;
         }));
         var census = new Census(environment.network(), this::report);
@@ -161,16 +165,18 @@ public final class Server implements AutoCloseable {
                 () -> Neighbourhood.survey(maps.current().neighboursOf(config.node()), census)));
 
         var listener = new HttpServer.Listener(config.httpListen().resolve(), loops.forCallers(),
-                config.tls() == null ? null : () -> requireNonNull(certificates.clients()), Limits.DEFAULT);
+                config.tls() == null ? null : () -> requireNonNull(credentials.certificates().clients()),
+                Limits.DEFAULT);
         var balancers = Balancers.of(registry);
         var stalls = keep(new Stalls(first, node.cluster().gossip(), this::releaseCallers));
         api = keep(ApiServer.start(new ApiServer.Options(listener, loop -> node.gatewayOn(NettyLoop.of(loop)),
                 checker -> balancers.checked(checker, isHealthy() && !stalls.turnCallersAway()), node::isFar, registry,
                 clusterTime,
                 config.apiKeyHash(), config.webhookSecrets(), directory.apiKeys(),
-                new KeySite(node.cluster(), census, node.archiver(), directory, config.peerSecret())),
+                new KeySite(node.cluster(), census, node.archiver(), directory, credentials::config)),
                 routes));
         keep(new KeyTally(first, environment.network(), maps, api.usage()));
+        keep(followCredentials(first, sockets, api));
         node.listens();
         started.push(() -> awaitBalancers(balancers));
         started.push(() -> await(node.resign(), HAND_OVER_MILLIS));
@@ -200,11 +206,7 @@ public final class Server implements AutoCloseable {
     }
 
     /** Listens for peers, and gathers all else that the node needs of this machine. */
-    private Node.Environment connect(NettyLoops loops, Maps maps, Certificates certificates) throws IOException {
-        var peers = new PeerDirectory(() -> maps.current().members(),
-                requireNonNullElse(config.peerOverrides(), Map.of()));
-        var sockets = new NettySockets(config.node(), config.peerSecret().getBytes(UTF_8), certificates.peers(), peers,
-                loops);
+    private Node.Environment connect(NettyLoops loops, Maps maps, NettySockets sockets) throws IOException {
         var chart = new MapChart(maps);
         var network = new Mesh(config.node(), sockets.process(), loops.loops(), sockets, () -> chart.layout().grid(),
                 tuning.perPacket());
@@ -225,12 +227,30 @@ public final class Server implements AutoCloseable {
                 new OldCharges(loops.loops().first()), Archiving.DEFAULT);
     }
 
+    private Chore followCredentials(Loop loop, NettySockets sockets, ApiServer listening) {
+        return new Chore(loop, "reread the secrets", Duration.ofSeconds(1),
+                () -> loop.offload(Loop.Workers.BACKGROUND, () -> {
+                    credentials.reread(changed -> {
+                        credentials.giveTo(sockets);
+                        listening.useWebhookSecrets(changed.webhookSecrets());
+                        processors.useSecretsOf(changed);
+                    });
+                    sockets.closeOneOutdatedPeer().ifPresent(
+                            peer -> LOG.info("Connects to node {} anew, since it had proved a former secret", peer));
+                    return credentials;
+                }));
+    }
+
+    private CertificateExpiry expiry() {
+        return credentials.certificates().expiry();
+    }
+
     private Routes operatorsRoutes(Loop loop, Census census) throws IOException {
         var routes = new Routes();
         var cluster = new ClusterApi(node.cluster(), census, node.background(), node.archiver()::survey);
         cluster.addTo(routes);
         ArchiveRoutes.addTo(routes, node.archiver(), cluster, node.cluster().maps(), node.background());
-        new JoinRoutes(node.cluster(), directory, config).addTo(routes);
+        new JoinRoutes(node.cluster(), directory, credentials::config, credentials::authority).addTo(routes);
         new LeaderRoutes(node.cluster(), node.hosts(), Loops.forCallers(tuning.loopCount())).addTo(routes);
         ResendingRoutes.addTo(routes);
         TimeRoutes.addTo(routes, node.cluster().gossip()::requireDateMicros);
@@ -305,7 +325,8 @@ public final class Server implements AutoCloseable {
                         node.clock().dateMicros(),
                         Math.round(traffic.paymentsPerSecond()), Math.round(traffic.p50Millis() * 1000),
                         Math.round(traffic.p99Millis() * 1000), replicas, auditor.status(),
-                        Stream.of(processors.problems(), clockAlarms.problems(), expiry.problems(Instant.now()))
+                        Stream.of(processors.problems(), clockAlarms.problems(), credentials.problems(),
+                                expiry().problems(Instant.now()))
                                 .flatMap(List::stream).toList()))
                 .withRootRevocation(listening != null && listening.hasSavedRootRevocation())
                 .withEventLists(processors.eventLists());

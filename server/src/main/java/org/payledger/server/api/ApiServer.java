@@ -50,6 +50,7 @@ public final class ApiServer implements AutoCloseable {
 
     private final Traffic traffic;
     private final ApiKeys keys;
+    private final WebhookVerifier webhooks;
     private final HttpServer server;
     private final Future<?> sampler;
 
@@ -68,7 +69,8 @@ public final class ApiServer implements AutoCloseable {
         TransactionRoutes.addTo(routes);
         LedgerRoutes.addTo(routes);
         AuditorRoutes.addTo(routes);
-        NotificationRoutes.addTo(routes, new WebhookVerifier(options.webhookSecrets(), options.clock()));
+        webhooks = new WebhookVerifier(options.webhookSecrets(), options.clock());
+        NotificationRoutes.addTo(routes, webhooks);
         ExceptionRoutes.addTo(routes);
         new KeyRoutes(keys, options.clock()).addTo(routes);
         routes.get("/health", Permission.PUBLIC,
@@ -99,6 +101,11 @@ public final class ApiServer implements AutoCloseable {
 
     public Traffic.Recent traffic() {
         return traffic.recent();
+    }
+
+    /** See {@link WebhookVerifier#use}. */
+    public void useWebhookSecrets(List<String> secrets) {
+        webhooks.use(secrets);
     }
 
     /** See {@link HttpServer#releaseCallers}. */

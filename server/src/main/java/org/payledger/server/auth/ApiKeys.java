@@ -154,7 +154,8 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
     @Override
     public boolean mayReadStatusUnconfirmed(String key, @Nullable String voucher) {
         return Secrets.hash(key).equals(root.hash()) || (voucher != null
-                && MessageDigest.isEqual(cluster.voucherFor(key).getBytes(UTF_8), voucher.getBytes(UTF_8)));
+                && cluster.vouchersFor(key).stream()
+                        .anyMatch(good -> MessageDigest.isEqual(good.getBytes(UTF_8), voucher.getBytes(UTF_8))));
     }
 
     /** Whether this node would refuse the root key even if it started again and reached no shard. */
@@ -286,6 +287,7 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
     private void poll() {
         if (closed) return;
         cache.retry();
+        spares.outliveRotation();
         renew().thenCompose(this::repair)
                 .whenComplete((_, _) -> loop.schedule(MILLISECONDS.toNanos(pollMillis()), this::poll));
     }

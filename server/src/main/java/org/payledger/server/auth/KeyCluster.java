@@ -33,6 +33,9 @@ public interface KeyCluster {
     /** Makes a new admin key, whose secret it leaves for the operator in this node's directory. */
     CompletableFuture<ApiKey> leaveRescueKey();
 
-    /** See {@link Secrets#voucher}. */
-    String voucherFor(String key);
+    /** Random, and new after a restore. */
+    String id();
+
+    /** The {@linkplain Secrets#voucher voucher} by each peer secret that is in use, with this node's own first. */
+    List<String> vouchersFor(String key);
 }

@@ -11,12 +11,17 @@ import org.payledger.server.http.Request;
 public final class WebhookVerifier {
     public static final long TOLERANCE_SECONDS = 300;
 
-    private final List<WebhookSigner> signers;
+    private volatile List<WebhookSigner> signers;
     private final InstantSource clock;
 
     public WebhookVerifier(List<String> secrets, InstantSource clock) {
         this.signers = secrets.stream().map(WebhookSigner::new).toList();
         this.clock = clock;
+    }
+
+    /** Goes by these from now on. It throws, and changes nothing, if one is malformed. */
+    public void use(List<String> secrets) {
+        signers = secrets.stream().map(WebhookSigner::new).toList();
     }
 
     /** Something that throws a 401 unless the request is signed and fresh. It may run later, and on any thread. */

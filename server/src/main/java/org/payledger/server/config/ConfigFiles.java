@@ -63,6 +63,11 @@ public final class ConfigFiles {
     /** Reads a file whose {@code format} field must be in a range. */
     public static <T> T read(Path file, int oldest, int newest, Class<T> type) throws IOException {
         JsonNode tree = parse(file);
+        requireFormat(file, tree, oldest, newest);
+        return convert(file, MAPPER, tree, type);
+    }
+
+    static void requireFormat(Path file, JsonNode tree, int oldest, int newest) throws IOException {
         int found = tree.path("format").asInt(0);
         if (found == 0) throw new IOException(file + " is empty, or has no number in its field 'format'");
         if (found < oldest || found > newest) {
@@ -70,7 +75,6 @@ public final class ConfigFiles {
                     + (oldest == newest ? "" : oldest + " to ") + newest
                     + (found > newest ? ": run the release that wrote it, or a later one" : ""));
         }
-        return convert(file, MAPPER, tree, type);
     }
 
     /** Reads a file that has no {@code format} field, as strictly as the mapper does. */
@@ -80,7 +84,7 @@ public final class ConfigFiles {
         return convert(file, mapper, tree, type);
     }
 
-    private static JsonNode parse(Path file) throws IOException {
+    static JsonNode parse(Path file) throws IOException {
         try {
             return MAPPER.readTree(Disk.read(file));
         } catch (JacksonException e) {
@@ -116,7 +120,7 @@ public final class ConfigFiles {
         Disk.sync(directory);
     }
 
-    private static <T> T convert(Path file, JsonMapper mapper, JsonNode tree, Class<T> type) throws IOException {
+    static <T> T convert(Path file, JsonMapper mapper, JsonNode tree, Class<T> type) throws IOException {
         try {
             return mapper.treeToValue(tree, type);
         } catch (JacksonException e) {

@@ -3,6 +3,7 @@ package org.payledger.server.config;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -166,19 +167,35 @@ public record NodeDirectory(Path root) {
      * Where the node keeps the copy of its counter that shows when {@link #data} has been put back to an older state.
      * By default that is in memory, where no restore of a disk reaches.
      */
-    public Path witness(NodeConfig config) {
+    public Path witness(NodeConfig config) throws IOException {
         String chosen = config.tuningOrDefault().witnessDirectory();
         if (chosen != null) return root.resolve(chosen);
+        // Containers on one machine may all have the same root.
+        return inMemory(ConfigFiles.parse(firstMap()).path("cluster").asString() + " " + config.node() + " " + root);
+    }
+
+    /**
+     * Takes over the witness that release 0.7.0 named by the peer secret. If there is one, that release ran here last. The files
+     * in it stay as they are, and so still count.
+     */
+    public void adoptEarlierWitness(NodeConfig config) throws IOException {
+        Path earlier = inMemory(config.peerSecret() + root);
+        if (config.tuningOrDefault().witnessDirectory() != null || !Files.isWritable(earlier)) return;
+        Disk.deleteTree(witness(config));
+        Files.move(earlier, witness(config), StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    private static Path inMemory(String name) {
         Path memory = Path.of("/dev/shm");
         return (Files.isDirectory(memory) ? memory : Path.of(System.getProperty("java.io.tmpdir")))
-                .resolve("payledger-" + Secrets.hash(config.peerSecret() + root).substring(0, 24));
+                .resolve("payledger-" + Secrets.hash(name).substring(0, 24));
     }
 
     public NodeConfig readConfig() throws IOException {
         if (!Files.exists(config())) {
             throw new IOException(root + " has no node.json: give a node's directory, as `payledger init` writes them");
         }
-        return ConfigFiles.read(config(), NodeConfig.FORMAT, NodeConfig.class);
+        return IncludedFiles.resolve(config(), ConfigFiles.parse(config()));
     }
 
     /**
@@ -196,8 +213,12 @@ public record NodeDirectory(Path root) {
         var files = new ArrayList<>(List.of(config(), firstMap(), jvmOptions()));
         if (tls != null)
             Stream.of(tls.authority(), tls.certificate(), tls.key()).map(root::resolve).forEach(files::add);
-        for (Path file : files)
-            Disk.syncTree(file);
+        files.addAll(IncludedFiles.listedIn(config(), ConfigFiles.parse(config())));
+        for (Path file : files) {
+            // A read-only file system has nothing to sync, and may refuse to.
+            if (Files.exists(file) && (file.startsWith(root) || !Files.getFileStore(file).isReadOnly()))
+                Disk.syncTree(file);
+        }
         Disk.syncParents(config());
     }
 
@@ -209,8 +230,11 @@ public record NodeDirectory(Path root) {
         HardLinks.require(Files.isDirectory(stores()) ? stores() : data(), linked);
     }
 
-    /** Changes {@code node.json}, unless the result is invalid. A running node does not notice. */
+    /** Changes {@code node.json} itself, unless the result is invalid. A running node notices only new secrets. */
     public void editConfig(Consumer<ObjectNode> edit) throws IOException {
-        ConfigFiles.write(config(), ConfigFiles.edited(config(), readConfig(), edit));
+        ObjectNode own = ConfigFiles.read(config(), ConfigFiles.MAPPER, ObjectNode.class);
+        edit.accept(own);
+        IncludedFiles.resolve(config(), own);
+        ConfigFiles.write(config(), own);
     }
 }

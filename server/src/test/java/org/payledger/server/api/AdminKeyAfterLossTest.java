@@ -1,5 +1,6 @@
 package org.payledger.server.api;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.payledger.server.api.TestNode.ROOT_KEY;
 import static org.payledger.server.api.TestNode.bearer;
@@ -10,6 +11,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.ledger.shard.state.RowKeys;
+import org.payledger.ledger.store.MemoryStore;
 import org.payledger.ledger.store.Table;
 import org.payledger.server.auth.ApiKey;
 import org.payledger.server.auth.KeyReview;
@@ -201,6 +206,40 @@ class AdminKeyAfterLossTest extends KeyLossRig {
         try (TestNode node = new TestNode(ledger, survivor)) {
             assertThat(status(node, admin)).isEqualTo(200);
             assertThat(node.get("/v1/api_keys").body()).contains(ApiKey.idOf(Secrets.hash(admin)));
+        }
+    }
+
+    /** Release 0.7.0 named the spare keys' register by the peer secret. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSpareKeyOfTheReleaseBeforeIsPutBack(boolean rotated) throws InterruptedException {
+        String admin = anAdminKeyMadeOn(lost);
+        MemoryStore other = stores.getLast();
+        byte[] own = RowKeys.register("admin_api_keys/" + ledger.keyCluster().id());
+        synchronized (ledger) {
+            String voucher = Secrets.voucher(TestNode.PEER_SECRET, "admin_api_keys");
+            other.put(Table.REGISTERS, RowKeys.register("admin_api_keys/" + ApiKey.idOf(Secrets.hash(voucher))),
+                    requireNonNull(other.get(Table.REGISTERS, own)));
+            other.delete(Table.REGISTERS, own);
+        }
+        if (rotated) {
+            String next = Secrets.newSecret();
+            ledger.usePeerSecrets(TestNode.PEER_SECRET, next);
+            try (TestNode _ = new TestNode(ledger, lost)) {
+                while (!has(other, own))
+                    Thread.sleep(50);
+            }
+            ledger.usePeerSecrets(next);
+        }
+        loseRegister(KeyTable.REGISTER);
+        ledger.force(0);
+        rescue();
+        assertThat(statusesOnTheSurvivor(admin)).containsExactly(200);
+    }
+
+    private boolean has(MemoryStore store, byte[] register) {
+        synchronized (ledger) {
+            return store.get(Table.REGISTERS, register) != null;
         }
     }
 

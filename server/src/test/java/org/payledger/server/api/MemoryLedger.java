@@ -38,6 +38,7 @@ import org.payledger.server.http.Permission;
 public class MemoryLedger {
     public static final LedgerRules RULES = LedgerRules.defaults(42);
 
+    private volatile List<String> peerSecrets = List.of(TestNode.PEER_SECRET);
     private final SlotMap slots;
     private final List<List<Shard>> shards;
     private final Set<Integer> down = ConcurrentHashMap.newKeySet();
@@ -98,6 +99,10 @@ public class MemoryLedger {
         return keysLeft;
     }
 
+    void usePeerSecrets(String... secrets) {
+        peerSecrets = List.of(secrets);
+    }
+
     public KeyCluster keyCluster() {
         return keyCluster(3);
     }
@@ -139,8 +144,13 @@ public class MemoryLedger {
             }
 
             @Override
-            public String voucherFor(String key) {
-                return Secrets.voucher(TestNode.PEER_SECRET, key);
+            public String id() {
+                return "a cluster";
+            }
+
+            @Override
+            public List<String> vouchersFor(String key) {
+                return peerSecrets.stream().map(secret -> Secrets.voucher(secret, key)).toList();
             }
         };
     }

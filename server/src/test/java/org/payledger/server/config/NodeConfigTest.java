@@ -13,6 +13,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.payledger.net.Address;
+import org.payledger.server.auth.Secrets;
+import org.payledger.storage.files.Disk;
 
 class NodeConfigTest {
     private static final String SECRET = "hushhushhushhushhushhushhushhush";
@@ -49,6 +51,8 @@ class NodeConfigTest {
             "node": 0        | "node": 0, "stripe": {"url": "https://a:hush%@b"}    | stripe.url: missing, null or
             "node": 0        | "node": 0, "stripe": {"webhook_secrets": [], "url": "https://a"} | stripe.api_key: missing
             "api_key_hash": "ab", | ''                                   | api_key_hash: missing
+            "node": 0        | "node": 0, "other_peer_secrets": ["hush"]  | needs at least 32
+            "node": 0        | "node": 0, "include": "hush"              | include: not a list of files
             "ab"             | null                                      | api_key_hash: missing, null
             127.0.0.1:7400   | 127.0.0.1                                 | http_listen: '127.0.0.1' is not an address
             127.0.0.1:7400   | 0.0.0.0:7400                              | needs tls
@@ -57,6 +61,55 @@ class NodeConfigTest {
     void namesTheMistakeWithoutQuotingSecrets(String from, String to, String message) throws IOException {
         assertThatThrownBy(directoryWith(VALID.replace(from, to))::readConfig).isInstanceOf(IOException.class)
                 .hasMessageContaining(message).hasMessageNotContaining("hush").hasNoCause();
+    }
+
+    @Test
+    void includedFilesGiveTheRestAndAreNeverCopiedOrOverridden() throws IOException {
+        var directory = directoryWith("""
+                {"format": 1, "node": 0, "http_listen": "127.0.0.1:7400", "peer_listen": "127.0.0.1:7401",
+                 "tuning": {"loops": 2}, "include": ["settings.json", "%s"]}"""
+                .formatted(root.resolve("secrets.json")));
+        Path settings = Files.writeString(root.resolve("settings.json"), "{\"tuning\": {\"packet_micros\": 7}}");
+        Files.writeString(root.resolve("secrets.json"), """
+                {"peer_secret": "%s", "api_key_hash": "ab", "webhook_secrets": []}""".formatted(SECRET));
+        directory.editConfig(json -> json.put("node", 3));
+        NodeConfig config = directory.readConfig();
+        assertThat(config.peerSecret()).isEqualTo(SECRET);
+        assertThat(config.tuningOrDefault().loops()).isEqualTo(2);
+        assertThat(config.tuningOrDefault().packetMicros()).isEqualTo(7);
+        assertThat(directory.config()).content().doesNotContain("hush");
+
+        Files.writeString(settings, "{\"tuning\": {\"loops\": 7}}");
+        assertThatThrownBy(directory::readConfig).hasMessage(settings + ": tuning.loops: another file gives it too");
+        Files.writeString(settings, "{\"tuning\": {\"lops\": 7}}");
+        assertThatThrownBy(directory::readConfig)
+                .hasMessageContaining("lops: no such setting. It includes [" + settings);
+        Files.writeString(settings, "");
+        assertThatThrownBy(directory::readConfig).hasMessage(settings + " holds no JSON object");
+    }
+
+    @Test
+    void theWitnessOfTheReleaseBeforeIsTakenOverAndOutlivesTheSecret() throws IOException {
+        var directory = directoryWith(VALID);
+        Files.writeString(directory.firstMap(), "{\"cluster\": \"one\"}");
+        Path witness = directory.witness(directory.readConfig());
+        Path earlier = witness.resolveSibling("payledger-" + Secrets.hash(SECRET + root).substring(0, 24));
+        try {
+            Files.writeString(Files.createDirectory(witness).resolve("stale"), "");
+            Path file = Files.writeString(Files.createDirectory(earlier).resolve("group-0"), "");
+            Map<String, Object> identity = Files.readAttributes(file, "unix:ino,ctime");
+            directory.adoptEarlierWitness(directory.readConfig());
+            directory.editConfig(json -> json.put("peer_secret", Secrets.newSecret()));
+            assertThat(Disk.list(directory.witness(directory.readConfig())))
+                    .containsExactly(witness.resolve("group-0"));
+            assertThat(Files.readAttributes(witness.resolve("group-0"), "unix:ino,ctime")).isEqualTo(identity);
+            assertThat(earlier).doesNotExist();
+        } finally {
+            Disk.deleteTree(witness);
+            Disk.deleteTree(earlier);
+        }
+        Files.writeString(directory.firstMap(), "{\"cluster\": \"another\"}");
+        assertThat(directory.witness(directory.readConfig())).isNotEqualTo(witness);
     }
 
     private NodeDirectory directoryWith(String config) throws IOException {

@@ -36,7 +36,7 @@ public final class Remote implements AutoCloseable {
             .connectTimeout(TIMEOUT).build();
     private final String base;
     private final String host;
-    private final @Nullable String apiKey;
+    private volatile @Nullable String apiKey;
     private final Throttle throttle;
     private final Duration timeout;
 
@@ -47,7 +47,7 @@ public final class Remote implements AutoCloseable {
 
     Remote(URI url, @Nullable String apiKey, Duration spacing, Duration timeout) {
         this.timeout = timeout;
-        base = url.toString().replaceFirst("/$", "");
+        base = baseOf(url);
         // Messages name only the host, since a path may hold a secret.
         host = url.getHost();
         this.apiKey = apiKey;
@@ -60,9 +60,19 @@ public final class Remote implements AutoCloseable {
      */
     public CompletableFuture<Answer> get(String path, String... headers) {
         HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(base + path));
-        if (apiKey != null) request.header("Authorization", "Bearer " + apiKey);
+        String key = apiKey;
+        if (key != null) request.header("Authorization", "Bearer " + key);
         if (headers.length > 0) request.headers(headers);
         return CompletableFuture.supplyAsync(() -> exchange(request.build()), Thread::startVirtualThread);
+    }
+
+    /** Sends this key from now on, if it is meant for the address that is in use. */
+    public void useKey(URI url, @Nullable String key) {
+        if (baseOf(url).equals(base)) apiKey = key;
+    }
+
+    private static String baseOf(URI url) {
+        return url.toString().replaceFirst("/$", "");
     }
 
     /** Whether a request failed because its answer is too large to read. */

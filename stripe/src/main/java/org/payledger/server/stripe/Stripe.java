@@ -54,6 +54,12 @@ public final class Stripe implements AutoCloseable {
         events = new StripeEvents(new StripeApi(api, forbidden), config, connected, clock);
     }
 
+    /** Takes the secrets of a changed configuration, and nothing else of it. */
+    public void useSecretsOf(StripeConfig config) {
+        signature.use(config.webhookSecrets());
+        api.useKey(config.url(), config.apiKey());
+    }
+
     /** For a node with no {@code stripe} section. Stripe sends each event again, so none is lost while that is added. */
     public static void addRefusalTo(Routes routes) {
         routes.postLarge(PATH, Permission.PUBLIC, _ -> {

@@ -15,13 +15,21 @@ import org.payledger.server.http.Problem;
 
 /** Checks the header {@code Stripe-Signature} against every live secret. Safe for any thread. */
 final class StripeSignature {
-    private final List<Hmac> keys;
+    private volatile List<Hmac> keys;
     private final InstantSource clock;
 
     StripeSignature(List<String> secrets, InstantSource clock) {
-        // Unlike Standard Webhooks, Stripe's key is the whole text of the secret.
-        keys = secrets.stream().map(secret -> new Hmac(secret.getBytes(UTF_8))).toList();
+        keys = keysOf(secrets);
         this.clock = clock;
+    }
+
+    void use(List<String> secrets) {
+        keys = keysOf(secrets);
+    }
+
+    /** Unlike Standard Webhooks, Stripe's key is the whole text of the secret. */
+    private static List<Hmac> keysOf(List<String> secrets) {
+        return secrets.stream().map(secret -> new Hmac(secret.getBytes(UTF_8))).toList();
     }
 
     /** Throws a 401 unless the body is signed and fresh. */

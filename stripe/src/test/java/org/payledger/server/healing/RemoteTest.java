@@ -34,4 +34,15 @@ class RemoteTest {
                     problem -> assertThat(Remote.bodyOf404(problem)).contains("{}"));
         }
     }
+
+    @Test
+    void aNewKeyIsUsedOnlyIfItIsForTheSameAddress() throws IOException {
+        try (var processor = new FakeProcessor(_ -> "{}");
+                var remote = new Remote(processor.url(), "revoked", Duration.ZERO)) {
+            remote.useKey(processor.url().resolve("/elsewhere"), FakeProcessor.API_KEY);
+            assertThatThrownBy(() -> remote.get("/v1/events").get()).hasMessageContaining("401");
+            remote.useKey(processor.url(), FakeProcessor.API_KEY);
+            assertThat(remote.get("/v1/events").join().body()).asString().isEqualTo("{}");
+        }
+    }
 }

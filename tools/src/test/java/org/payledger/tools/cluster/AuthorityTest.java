@@ -72,7 +72,7 @@ class AuthorityTest {
         var expiry = CertificateExpiry.of(dir.resolve("ours.pem"), both);
         Instant late = Instant.now().plus(Duration.ofDays(3640));
         var registry = new SimpleMeterRegistry();
-        expiry.addTo(registry, InstantSource.fixed(late));
+        CertificateExpiry.addTo(registry, InstantSource.fixed(late), () -> expiry);
 
         assertThat(registry.get("payledger.certificate.remaining").gauge().value() / 86_400).isBetween(9.0, 10.0);
         assertThat(expiry.problems(late)).isEmpty();

@@ -109,15 +109,20 @@ public record TestCluster(LocalCluster nodes) implements AutoCloseable {
 
     /** The same, to a node that need not be at its recorded address. */
     public String sendFromStripe(URI node, String event) throws IOException, InterruptedException {
-        byte[] body = event.getBytes(UTF_8);
-        long second = Instant.now().getEpochSecond();
-        byte[] signature = new Hmac(nodes.webhookSecret().getBytes(UTF_8)).of(second + ".", body);
         try (var http = HttpClient.newHttpClient()) {
-            return http.send(HttpRequest.newBuilder(node.resolve("/v1/notifications/stripe"))
-                    .header("Stripe-Signature", "t=" + second + ",v1=" + HexFormat.of().formatHex(signature))
-                    .POST(HttpRequest.BodyPublishers.ofByteArray(body)).build(), HttpResponse.BodyHandlers.ofString())
+            return http
+                    .send(fromStripe(node, nodes.webhookSecret(), event).build(), HttpResponse.BodyHandlers.ofString())
                     .body();
         }
+    }
+
+    static HttpRequest.Builder fromStripe(URI node, String secret, String event) {
+        byte[] body = event.getBytes(UTF_8);
+        long second = Instant.now().getEpochSecond();
+        byte[] signature = new Hmac(secret.getBytes(UTF_8)).of(second + ".", body);
+        return HttpRequest.newBuilder(node.resolve("/v1/notifications/stripe"))
+                .header("Stripe-Signature", "t=" + second + ",v1=" + HexFormat.of().formatHex(signature))
+                .POST(HttpRequest.BodyPublishers.ofByteArray(body));
     }
 
     /** A builder for a client of all the nodes, which retries for a minute. */

@@ -116,8 +116,13 @@ final class KeyHolders {
         }
 
         @Override
-        public String voucherFor(String key) {
-            return Secrets.voucher(ROOT, key);
+        public String id() {
+            return "a cluster";
+        }
+
+        @Override
+        public List<String> vouchersFor(String key) {
+            return List.of(Secrets.voucher(ROOT, key));
         }
 
         @Override
