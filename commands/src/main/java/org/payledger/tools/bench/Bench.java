@@ -196,11 +196,13 @@ final class Bench implements AutoCloseable {
             Sweep.Visit visit) {
         try (Progress count = new Progress(progress, what)) {
             int parts = clients.size();
+            // What was given up earlier only widens the range of a balance, which must be checked all the more.
+            long givenUpBefore = mismatches.givenUp();
             IntStream.range(0, parts)
                     .mapToObj(part -> new Sweep(senders.apply(clients.get(part)),
                             IntStream.iterate(part, account -> account < population.size(), account -> account + parts)
                                     .filter(wanted)
-                                    .takeWhile(_ -> mismatches.count() < Mismatches.ENOUGH).iterator(),
+                                    .takeWhile(_ -> mismatches.count() - givenUpBefore < Mismatches.ENOUGH).iterator(),
                             visit, count).start(clients.get(part).loop(), Math.ceilDiv(atOnce, parts)))
                     .toList()
                     .forEach(CompletableFuture::join);

@@ -7,6 +7,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.io.Writer;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -22,6 +23,8 @@ import org.payledger.client.LedgerClient;
 import org.payledger.client.model.NewTransfer;
 import org.payledger.tools.Main;
 import org.payledger.tools.cluster.LocalCluster;
+import org.payledger.tools.load.LoadSettings;
+import picocli.CommandLine;
 import tools.jackson.databind.JsonNode;
 
 @Isolated
@@ -112,6 +115,23 @@ class BenchCommandTest {
                     .allMatch(mismatch -> mismatch.contains("expected fees:USD to hold"));
         } finally {
             cluster.destroy();
+        }
+    }
+
+    @Test
+    void checksTheFinalBalancesThoughItHasGivenUpOnRequests() throws IOException, InterruptedException {
+        LocalCluster cluster = LocalCluster.create(dir.resolve("cluster"), 1, 1, 0).startAll();
+        LoadOptions load = CommandLine.populateCommand(new LoadOptions(), "--customers=20", "--merchants=2");
+        var target = new Target(LoadSettings.of(cluster.urls(), cluster.apiKey()), cluster.webhookSecret(), List.of(),
+                () -> {}, cluster::destroy);
+        try (target;
+                var bench = new Bench(load.workload(), target.settings(), target.client(), target.webhookSecret(), 1,
+                        List.of(), false, null, new PrintWriter(new StringWriter()))) {
+            bench.openAccounts(true);
+            for (int i = 0; i < Mismatches.ENOUGH; i++)
+                bench.mismatches().add("expected a balance", new Answer(503, false, true, 0, Body.NONE));
+            assertThat(bench.checkShared()).isPositive();
+            assertThat(bench.mismatches().wrong()).isZero();
         }
     }
 
