@@ -50,6 +50,9 @@ final class Admission {
         }
     }
 
+    /** A caller whose requests never count as a flood, since only so many can wait before its connection is no longer read. */
+    record Bounded(Object caller) {}
+
     private static final long WAIT_NANOS = MILLISECONDS.toNanos(2000);
     private static final long FLOOD_AFTER_NANOS = MILLISECONDS.toNanos(750);
     private static final long FLOOD_WAIT_NANOS = MILLISECONDS.toNanos(100);
@@ -296,7 +299,7 @@ final class Admission {
     }
 
     private boolean floods(Line line) {
-        return line.size() > LONG_LINE
+        return line.size() > LONG_LINE && !(line.caller instanceof Bounded)
                 && (nowNanos < waryUntilNanos || servingNanos - line.shortNanos >= FLOOD_AFTER_NANOS);
     }
 

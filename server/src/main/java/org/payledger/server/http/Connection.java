@@ -262,6 +262,7 @@ final class Connection implements Occupant, Transport.Receiver {
                 ? 0
                 : Math.min(loop.nowNanos() - intake.arrivedNanos(), loop.nowNanos() - drainedNanos);
         Object caller = exchange.isBatch() ? new Batches(exchange.caller) : exchange.caller;
+        if (exchange.isAside) caller = new Admission.Bounded(caller);
         loop.lineUp(exchange.lane, intake.hasBacklog() ? new Backlog(caller) : caller, exchange, waitedNanos);
     }
 

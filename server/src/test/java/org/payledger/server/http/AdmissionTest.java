@@ -68,9 +68,13 @@ class AdmissionTest {
     }
 
     private void offer(String caller, int count) {
+        offer(caller, caller, count);
+    }
+
+    private void offer(Object line, String caller, int count) {
         int arrived = millis;
         for (int i = 0; i < count; i++) {
-            admission.join(caller, new Admission.Waiter() {
+            admission.join(line, new Admission.Waiter() {
                 @Override
                 public boolean isWaiting() {
                     return true;
@@ -243,6 +247,16 @@ class AdmissionTest {
         offer("a", 500 * PEAK);
         run(600, 5, () -> {});
         assertThat(finished).hasSize(500 * PEAK);
+    }
+
+    @Test
+    void servesTheReadsThatAStreamHasSetAsideInOrderHoweverLongTheirLineStays() {
+        admission = admission(Lane.READS);
+        var aside = new Admission.Bounded("a");
+        offer(aside, "a", 500 * PEAK);
+        run(3000, 5, () -> offer(aside, "a", PEAK));
+        assertThat(refused).isZero();
+        assertThat(finished).extracting(Started::arrivedMillis).hasSizeGreaterThan(2900 * PEAK).isSorted();
     }
 
     @Test
