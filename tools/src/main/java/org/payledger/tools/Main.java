@@ -1,10 +1,13 @@
 package org.payledger.tools;
 
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import org.payledger.server.config.NodeDirectory;
 import org.payledger.server.objects.Location;
 import org.payledger.tools.accounts.AccountCommand;
 import org.payledger.tools.backup.BackupCommand;
@@ -72,6 +75,11 @@ public final class Main {
             System.err.println("payledger: argument " + (i + 1) + " could not be read as UTF-8, so nothing was done");
             System.exit(CommandLine.ExitCode.USAGE);
         }
+        // Setting up the parser of options would be a quarter of what a node does before it opens its replicas.
+        if (args.length == 3 && args[0].equals("node") && args[1].equals("--dir")
+                && Files.exists(new NodeDirectory(Path.of(args[2])).config())) {
+            System.exit(runNode(args));
+        }
         // JSON and exports are UTF-8 whatever the locale, which would otherwise turn users' text into question marks.
         int status = commandLine(neededFor(args)).setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
                 // Only a writer that is made straight from the stream knows of the stream's errors.
@@ -80,6 +88,21 @@ public final class Main {
         Thread.getAllStackTraces().keySet().stream().filter(thread -> thread.getName().startsWith("HttpClient-"))
                 .forEach(Thread::interrupt);
         System.exit(status);
+    }
+
+    private static int runNode(String[] args) {
+        try {
+            return new NodeCommand().run(new NodeDirectory(Path.of(args[2])));
+        } catch (IOException | InterruptedException | RuntimeException failure) {
+            CommandLine node = commandLine(neededFor(args)).getSubcommands().get(args[0]);
+            try {
+                return CommandFailure.report(failure, node, node.parseArgs(args[1], args[2]));
+            } catch (Exception bug) {
+                bug.printStackTrace(node.getErr());
+                node.getErr().flush();
+                return CommandLine.ExitCode.SOFTWARE;
+            }
+        }
     }
 
     /** The command with all its subcommands, ready to execute. */

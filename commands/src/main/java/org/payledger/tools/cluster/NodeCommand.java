@@ -56,7 +56,11 @@ public final class NodeCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         if (dir == null && joining == null) throw new ParameterException(spec.commandLine(), "Give --dir or --join");
-        var directory = new NodeDirectory(dir == null ? Path.of(JoinOptions.DEFAULT_DIRECTORY) : dir);
+        return run(new NodeDirectory(dir == null ? Path.of(JoinOptions.DEFAULT_DIRECTORY) : dir));
+    }
+
+    /** Runs the node until it ends, and returns the exit code. */
+    public int run(NodeDirectory directory) throws IOException, InterruptedException {
         if (!child) TemporaryCluster.around(directory).refuseIfLeftOver();
         if (joining != null) {
             joining.join(directory, spec.commandLine().getOut()::println);
