@@ -8,6 +8,7 @@
 #   client-flood     the same through the Java client
 #   partition        two nodes fall silent for 30 s, under the mix at RATE (default 25000)
 #   all-killed       all are killed under that load, and started at once
+#   power-loss       the same, but they also lose their witnesses, and their files are no longer cached
 #   second-paused    one has been dead for 15 s under that load, and another pauses for 5.5 s
 #   second-rebooted  the same, but it is killed, and started after 5.5 s
 #   second-killed    the same, but it is started at once
@@ -16,20 +17,26 @@
 #   slow-processor   its JVM goes back to interpreting instead, which slows it without taking any of its time
 #   cold-follower    it pauses for 5 s as soon as a follower that was killed and started is listed as caught up
 #   other-key        one API key pays RATE (default 1000) a second, alone and then beside another's flood of batches
+#                    FLOOD has other options of the flood, such as '--client --in-flight 48000' or '--in-flight 4000'
+#   node-returns     shard 0's leader is killed under the mix, and started after DOWN (default 8) seconds
+#   rolling-restart  each node in turn is stopped and started under the mix, once the one before is healthy
 #   start            the nodes are new, and later one restarts under a fifth of that load
 #
-# CORES names a core for each node, and then the load's. PAYLEDGER runs the nodes, and this checkout always makes the load.
-# With AGED=1, nodes make their archive of classes before they are killed. Otherwise they start again without one.
+# CORES names a core for each node, and then the load's. PAYLEDGER runs the nodes and LOADER the load, and both default to this checkout's.
+# With AGED=1, nodes make their archive of classes before they are killed, which takes 90 s. Otherwise they start again without one.
+# CLASSES names a directory that keeps that archive for later runs. CUSTOMERS (default 100000) is the number of accounts.
+# TIMELINE=1 prints what each node's core does in each second of a recovery, and KEEP names a directory for the logs.
 set -euo pipefail
 
-own=$(dirname "$0")/../../payledger
+own=${LOADER:-$(dirname "$0")/../../payledger}
 payledger=${PAYLEDGER:-$own}
 port=${PORT:-7400}
 rate=${RATE:-25000}
 read -ra cores <<<"${CORES:-0 1 2 3-$(($(nproc) - 1))}"
 dir=$(mktemp -d)
+shm=$(mktemp -d -p /dev/shm)
 pids=()
-trap 'kill -9 "${pids[@]}" $(jobs -p) 2>/dev/null || true; wait 2>/dev/null; [[ -z ${KEEP:-} ]] || cp "$dir"/log-* "$KEEP"; rm -rf "$dir"' EXIT
+trap 'kill -9 "${pids[@]}" $(jobs -p) 2>/dev/null || true; wait 2>/dev/null; [[ -z ${KEEP:-} ]] || cp "$dir"/log-* "$KEEP"; rm -rf "$dir" "$shm"' EXIT
 
 address() { echo "127.0.0.1:$((port + 2 * $1))"; }
 
@@ -52,7 +59,10 @@ found() {
   # The nodes' options follow the cores that this sees.
   taskset -c "${cores[0]},${cores[1]},${cores[2]}" "$payledger" init --dir "$dir" ${SHARDS:+--shards "$SHARDS"} \
     "$(address 0)" "$(address 1)" "$(address 2)" >/dev/null
-  sed -i "1s/{/{\"tuning\": {$1},/" "$dir"/node-*/node.json
+  for node in 0 1 2; do
+    sed -i "1s|{|{\"tuning\": {${1:+$1, }\"witness_directory\": \"$shm/$node\"},|" "$dir/node-$node/node.json"
+  done
+  if [[ -d ${CLASSES:-} ]]; then for node in 0 1 2; do cp -r "$CLASSES" "$dir/node-$node/classes"; done; fi
   began=$EPOCHREALTIME
   for node in 0 1 2; do start $node; done
   for node in 0 1 2; do await $node; done
@@ -61,11 +71,12 @@ found() {
 # Nodes that have served for 90 s have made the archive of classes from which they next start.
 found_for_kills() {
   found '"warm_up_seconds": 0'
-  [[ -n ${AGED:-} ]] || return 0
+  [[ -n ${AGED:-} && ! -d ${CLASSES:-} ]] || return 0
   "$own" bench --dir "$dir" --client --rate 500 --customers 1000 --merchants 100 --warm-up 0 --seconds 2 >/dev/null 2>&1
   for node in 0 1 2; do
     until compgen -G "$dir/node-$node/classes/classes-*-*.jsa" >/dev/null; do kill -0 "${pids[node]}"; sleep 0.2; done
   done
+  [[ -z ${CLASSES:-} ]] || cp -r "$dir/node-0/classes" "$CLASSES"
 }
 
 since() { awk "BEGIN { printf \"%.1f s\", $EPOCHREALTIME - $began }"; }
@@ -99,10 +110,10 @@ seconds_measured() { grep -c '^[0-9]* s ' "$dir/log-load" || true; }
 
 # Starts the mix through the client for so many seconds, and returns in the third.
 load() {
-  taskset -c "${cores[3]}" "$own" bench --dir "$dir" --client --rate "$rate" --customers 100000 --in-flight 2000000 \
+  taskset -c "${cores[3]}" "$own" bench --dir "$dir" --client --rate "$rate" --customers "${CUSTOMERS:-100000}" --in-flight 2000000 \
     --warm-up "${WARM_UP:-30}" --seconds "$1" >"$dir/log-load" 2>&1 &
   bench=$!
-  until (($(seconds_measured) >= 3)); do kill -0 "$bench"; sleep 0.02; done
+  until (($(seconds_measured) >= 3)); do kill -0 "$bench"; sleep 0.2; done
 }
 
 secret_of() { sed -n "s/.*\"$1\" *: *\"\([^\"]*\)\".*/\1/p" "$dir/cluster.json"; }
@@ -119,15 +130,43 @@ serves() {
   done
 }
 
+# Prints, for each second, the percent of a core that each kind of thread took on each node, and what the load took.
+timeline() {
+  local second node
+  for ((second = 0; second <= ${AFTER:-30}; second++)); do
+    for node in 0 1 2; do cat /proc/"${pids[node]}"/{,task/*/}stat 2>/dev/null | sed "s/^/$second $node /"; done
+    sed "s/^/$second 3 /" "/proc/$bench/stat" 2>/dev/null || break
+    sleep "$(awk "BEGIN { rest = $began + $second + 1 - $EPOCHREALTIME; print (rest > 0 ? rest : 0) }")"
+  done | awk '{
+      name = $0; sub(/^[^(]*[(]/, "", name); sub(/[)].*/, "", name)
+      rest = $0; sub(/.*[)] /, "", rest); split(rest, field, " ")
+      kind = !(($1, $2) in seen) ? "all" : name ~ /^C1/ ? "C1" : name ~ /^C2/ ? "C2" : name ~ /^VM T/ ? "GC" : name ~ /loop/ ? "loop" : name == "java" ? "main" : ""
+      seen[$1, $2]; used = field[12] + field[13]
+      if (kind) took[$1, $2, kind] += used - before[$3, kind]
+      before[$3, kind] = used; last = $1
+    }
+    END {
+      split("all main loop C1 C2 GC", kinds, " ")
+      print "second, then for each node: all main loop C1 C2 GC; then the load"
+      for (s = 1; s <= last; s++) {
+        printf "%3d", s
+        for (n = 0; n < 3; n++) { printf " |"; for (k = 1; k <= 6; k++) printf " %3d", took[s, n, kinds[k]] }
+        printf " | %3d\n", took[s, 3, "all"]
+      }
+    }'
+}
+
 # Prints how long from now the first answer took and payments stayed slow, and then each second's thousands of payments.
 recovery() {
   local from key
   began=$EPOCHREALTIME from=$(seconds_measured)
   key=$(secret_of api_key)
+  [[ -z ${TIMELINE:-} ]] || timeline >"$dir/log-timeline" &
+  date -u '+the recovery began at %T.%3N' >"$dir/log-began"
   SECONDS=0
   until serves; do
     ((SECONDS < 30)) || { echo "no answer within 30 s" && return; }
-    sleep 0.05
+    sleep 0.1
   done
   printf 'first answer after %s; ' "$(since)"
   wait "$bench" || true
@@ -135,7 +174,9 @@ recovery() {
       if ($3 == 0 || $8 > 500) slow = $1 - from
       each = each " " int($3 / 1000) }
     END { print "clear after " slow " s (" each " )" }'
+  grep -oE 'longest wait.*resent|longest wait [0-9]+ ms|GAVE UP.*' "$dir/log-load" | uniq
   tail -1 "$dir/log-load" | sed 's/.*: //'
+  [[ -z ${TIMELINE:-} ]] || { wait && cat "$dir/log-timeline"; }
 }
 
 take_share() {
@@ -171,7 +212,8 @@ pay_as() {
     sed 's/.* s: //; s/, longest.*//; s/, own CPU.*//; s/checked.*: //' | paste -sd ' '
 }
 
-flood_as() { pay_as "$@" --batch 1000 --flat-out; }
+# shellcheck disable=SC2086 # The options are split into words on purpose.
+flood_as() { pay_as "$@" ${FLOOD:---batch 1000} --flat-out; }
 
 politely() { pay_as "$polite" "$@" --rate "${RATE:-1000}"; }
 
@@ -208,10 +250,15 @@ partition)
   kill -CONT "${pids[1]}" "${pids[2]}"
   recovery
   ;;
-all-killed)
+all-killed | power-loss)
   found_for_kills
   load $((3 + ${AFTER:-50}))
   stop 0 1 2
+  if [[ $1 == power-loss ]]; then
+    rm -r "$shm"/*
+    sync -f "$dir"
+    find "$dir"/node-* -type f -size +64k -exec dd if={} iflag=nocache count=0 status=none \;
+  fi
   for node in 0 1 2; do start $node; done
   recovery
   ;;
@@ -269,6 +316,26 @@ slow-leader | lagging-leader)
   each_p99 "$from"
   tail -1 "$dir/log-load" | sed 's/.*: //'
   ;;
+node-returns | rolling-restart)
+  found_for_kills
+  # They started without a rehearsal only to save time.
+  sed -i 's/"warm_up_seconds": 0, //' "$dir"/node-*/node.json
+  load $((5 + ${AFTER:-60}))
+  sleep 2
+  for node in $([[ $1 == node* ]] && leader_now || echo 0 1 2); do
+    if [[ $1 == node* ]]; then
+      stop "$node" && sleep "${DOWN:-8}"
+    else
+      kill "${pids[node]}" && tail --pid="${pids[node]}" -s 0.1 -f /dev/null
+    fi
+    echo -n "node $node starts in second $(seconds_measured)"
+    start "$node" && await "$node"
+    echo ", and is healthy in $(seconds_measured)"
+  done
+  wait "$bench" || true
+  each_p99 0
+  tail -1 "$dir/log-load" | sed 's/.*: //'
+  ;;
 start)
   found "${TUNING:-}"
   echo "new nodes healthy after $(since)"
@@ -285,7 +352,7 @@ start)
   echo "failures to warm up: $(cat "$dir"/log-? | grep -c 'Could not warm up')"
   ;;
 *)
-  echo "usage: $0 flood|client-flood|partition|all-killed|second-paused|second-rebooted|second-killed|slow-leader|lagging-leader|slow-processor|cold-follower|other-key|start" >&2
+  echo "usage: $0 flood|client-flood|partition|all-killed|power-loss|second-paused|second-rebooted|second-killed|slow-leader|lagging-leader|slow-processor|cold-follower|other-key|node-returns|rolling-restart|start" >&2
   exit 2
   ;;
 esac
