@@ -7,6 +7,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
@@ -19,10 +20,8 @@ import org.jspecify.annotations.Nullable;
 final class Attempts {
     static final int MOST_IN_PACKET = 400;
     private static final int IDS_IN_PACKET = 1000;
-    /**
-     * No more is written while the node has yet to reach so much. A backlog then waits here, where it costs the node no
-     * memory and no refusals, and any node can be given it.
-     */
+    private static final long STUCK_NANOS = TimeUnit.SECONDS.toNanos(1);
+    /** No more is written while the node has yet to reach so much. The {@link Window} counts only calls, which may be large. */
     private static final int MOST_UNREACHED_BYTES = 1 << 20;
 
     /**
@@ -80,6 +79,7 @@ final class Attempts {
     private int unreachedBytes;
     private volatile int packed;
     private volatile int packedBytes;
+    private volatile int stuck;
     private volatile long busySinceNanos = System.nanoTime();
 
     /** Adds a call, and returns about how many are now in no packet. */
@@ -100,6 +100,11 @@ final class Attempts {
     private int arriving() {
         Errand latest = arrivals.get();
         return latest == null ? 0 : latest.place;
+    }
+
+    /** How many were written over a second ago. They may wait for one shard, and must not keep all others from a turn. */
+    int stuck() {
+        return stuck;
     }
 
     /** The size of the calls that are in packets. */
@@ -189,10 +194,14 @@ final class Attempts {
                 if (errand != null) errand.call.watchDeadline();
             }
         }
-        return takeIf(
+        List<Attempt> late = takeIf(
                 packet -> packet.number <= lastReached && nowNanos - packet.reachedNanos >= transport.attemptNanos(0),
                 (packet, errand) -> nowNanos - packet.reachedNanos >= transport
                         .attemptNanos(errand.call.unsettledAttempts()));
+        stuck = packets.values().stream()
+                .takeWhile(packet -> packet.written && nowNanos - packet.writtenNanos >= STUCK_NANOS)
+                .mapToInt(packet -> packet.left).sum();
+        return late;
     }
 
     /**

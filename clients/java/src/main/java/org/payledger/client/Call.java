@@ -66,6 +66,10 @@ final class Call<T> {
         if (place != null) transport.deadlines().remove(place);
     }
 
+    long madeNanos() {
+        return deadlineNanos - timeout.toNanos();
+    }
+
     boolean hasEnded() {
         return decided != null || ended != 0;
     }

@@ -54,7 +54,7 @@ final class Detours {
         if (node != null && (newest == null || newest.hasSaidUnavailable()) && streams.size() < MOST
                 && nowNanos - nextOpeningNanos >= 0) {
             nextOpeningNanos = nowNanos + transport.silence().toNanos();
-            streams.add(new Stream(node, transport, () -> {}, () -> {}));
+            streams.add(new Stream(node, transport, () -> {}, () -> {}, () -> {}));
             streams.getLast().start(authorization);
         }
         return !streams.isEmpty();

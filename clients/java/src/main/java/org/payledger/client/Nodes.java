@@ -53,6 +53,7 @@ final class Nodes {
     /** Those whose streams say that they are outside the leading region. */
     private List<URI> far = List.of();
     private boolean warm;
+    private volatile boolean latestFailed;
     private int next;
     /** The node that last said yes, or -1. */
     private int latest = -1;
@@ -141,9 +142,20 @@ final class Nodes {
         return !state(url).failed && !isResting(state(url));
     }
 
+    /** Whether a node has asked to be left alone for now. */
+    synchronized boolean isResting(URI url) {
+        return isResting(state(url));
+    }
+
+    /** Whether the latest attempt or stream to end, on any node, has failed. */
+    boolean hasLatestFailed() {
+        return latestFailed;
+    }
+
     /** Passes over a node whose stream has failed, until it answers a probe. */
     synchronized void fail(URI url) {
         state(url).failed = true;
+        latestFailed = true;
         state(url).probeAfterNanos = surroundings.nanoTime() + PROBE_INTERVAL_NANOS;
     }
 
@@ -191,6 +203,7 @@ final class Nodes {
         State state = state(reply.node());
         state.attempts--;
         state.failed = !reply.succeeded() && (!reply.rejected() || reply.status() == 401);
+        latestFailed = state.failed && !reply.rejected();
         if (!retryAfter.isZero()) state.restUntilNanos = surroundings.nanoTime() + retryAfter.toNanos();
         if (reply.answered()) state.quietSinceNanos = surroundings.nanoTime();
         if (reply.succeeded()) {

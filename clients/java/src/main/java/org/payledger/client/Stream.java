@@ -53,6 +53,8 @@ final class Stream {
     private final Duplex socket;
     private final Runnable whenChanged;
     private final Runnable whenFailed;
+    private final Runnable whenAnswered;
+    private final Window window = new Window(System.nanoTime());
     private final Attempts attempts = new Attempts();
     private final AtomicBoolean closed = new AtomicBoolean();
     /** Guards the socket's output and {@code routesNanos}. */
@@ -71,6 +73,7 @@ final class Stream {
     private volatile long answeredNanos = System.nanoTime();
     private volatile boolean connected;
     private volatile boolean opened;
+    private volatile boolean retired;
     private volatile boolean silent;
     /** Whether its latest answers were all 503. */
     private volatile boolean unavailable;
@@ -83,12 +86,14 @@ final class Stream {
     /**
      * @param whenChanged runs when it has opened or closed
      * @param whenFailed runs before that, if it was silent or had calls as it closed
+     * @param whenAnswered runs when answers may have made room
      */
-    Stream(URI node, Transport transport, Runnable whenChanged, Runnable whenFailed) {
+    Stream(URI node, Transport transport, Runnable whenChanged, Runnable whenFailed, Runnable whenAnswered) {
         this.node = node;
         this.transport = transport;
         this.whenChanged = whenChanged;
         this.whenFailed = whenFailed;
+        this.whenAnswered = whenAnswered;
         socket = new Duplex(Transport.locate(node, "/v1/stream"));
     }
 
@@ -157,6 +162,23 @@ final class Stream {
         return attempts.count();
     }
 
+    boolean isFull() {
+        return attempts.count() - attempts.stuck() >= window.size();
+    }
+
+    void easeIn() {
+        window.easeIn(System.nanoTime());
+    }
+
+    boolean hasItsShare() {
+        return load() >= window.share();
+    }
+
+    /** Whether it was closed only because it was not needed. */
+    boolean isRetired() {
+        return retired;
+    }
+
     /** What its node last said of the slots that it leads. */
     JsonNode routes() {
         return routes;
@@ -171,13 +193,24 @@ final class Stream {
         }
     }
 
-    /** Notices silence, and gives up on the attempts that have had their time. */
     void watch() {
+        watch(0);
+    }
+
+    /**
+     * Notices silence, and gives up on the attempts that have had their time.
+     *
+     * @param behindNanos how long calls wait for room. Nodes that are so far behind are often quiet, and copies would add to their work
+     */
+    void watch(long behindNanos) {
         relieveReader();
+        window.age(System.nanoTime());
         List<Attempt> late = attempts.takeLate(transport);
         fail(late, Reply.late(node));
         long quietNanos = quietNanos();
-        if (!silent && (attempts.bytes() > 0 || !late.isEmpty()) && quietNanos >= transport.silence().toNanos()) {
+        long silenceNanos = Math.max(transport.silence().toNanos(),
+                Math.min(behindNanos, transport.attemptNanos(0) / 2));
+        if (!silent && (attempts.bytes() > 0 || !late.isEmpty()) && quietNanos >= silenceNanos) {
             // The time in which it had no calls is no part of its silence.
             answeredNanos = System.nanoTime() - quietNanos;
             silent = true;
@@ -197,7 +230,9 @@ final class Stream {
 
     /** Closes it if it has no calls. */
     void retire() {
-        if (load() == 0) close(closing());
+        if (load() > 0 || isClosed()) return;
+        retired = true;
+        close(closing());
     }
 
     private Reply closing() {
@@ -353,6 +388,7 @@ final class Stream {
         try (var lines = new AnswerLines(answers, end)) {
             receive(lines, decided);
         }
+        whenAnswered.run();
         answersLength -= end;
         System.arraycopy(answers, end, answers, 0, answersLength);
         return answersLength > 0 || socket.hasInput();
@@ -360,20 +396,27 @@ final class Stream {
 
     private void receive(AnswerLines lines, List<Call<?>> decided) throws ProtocolException {
         Attempt last = null;
+        int served = 0;
         while (lines.next()) {
             if (lines.id() == ROUTES_ID) learn(lines.body(Shape.ANY));
+            boolean putOff = lines.status() == 429 || lines.status() == 503;
+            // Before its place is freed, which another thread would fill at once.
+            if (putOff) window.countPutOff();
             Attempt attempt = attempts.take(lines.id());
             if (attempt == null) continue;
             settle(attempt, lines, decided);
+            if (!putOff) served++;
             // A node that is cut off from the others still says 503, and that must not count for it.
             if (lines.status() != 503) last = attempt;
             else if (last == null) noteUnavailable();
         }
+        if (served > 0) window.countServed(served);
         if (last == null) return;
         unavailable = false;
         long nowNanos = System.nanoTime();
         answeredNanos = nowNanos;
         silent = false;
+        window.noteRoundTrip(nowNanos - last.writtenNanos());
         long gap = gapNanos;
         long fitting = Math.min(LONGEST_GAP_NANOS, (nowNanos - last.writtenNanos()) / GAPS_IN_LATENCY);
         gapNanos = Math.max(SHORTEST_GAP_NANOS, gap + (fitting - gap) / 8);

@@ -22,6 +22,9 @@ import tools.jackson.databind.JsonNode;
  * One that can fill only some keeps to those, since any other node would pass its calls to a gateway.
  * It stops if they fall behind, so that all nodes share the work.
  *
+ * <p>A call that finds no room in any stream's {@link Window} waits in the {@link Backlog}. So does every call in an <b>outage</b>,
+ * from the loss of the last stream until some node answers. New streams are then tried often, and so is the oldest call.
+ *
  * <p>Streams to nodes outside the leading region stay open, and get calls only while no other is well.
  */
 final class Streams {
@@ -57,9 +60,10 @@ final class Streams {
     private static final long LONGEST_REST_NANOS = TimeUnit.MINUTES.toNanos(5);
 
     private static final long FAILED_LAST = 1L << Integer.SIZE;
-    private static final long FAR = 2 * FAILED_LAST;
-    private static final long SILENT = 8 * FAILED_LAST;
-    private static final long REJECTED = 16 * FAILED_LAST;
+    private static final long FULL = 2 * FAILED_LAST;
+    private static final long FAR = 4 * FAILED_LAST;
+    private static final long SILENT = 16 * FAILED_LAST;
+    private static final long REJECTED = 32 * FAILED_LAST;
     /** The streams to far nodes that are kept ready for the loss of the leading region. */
     private static final int STANDBYS = 2;
 
@@ -70,8 +74,11 @@ final class Streams {
         Stream stream;
         /** Its last stream never opened, so the next one takes no other's place until it has. */
         boolean doubted;
+        /** Its last stream was lost or never opened, so its node may have restarted. */
+        boolean interrupted;
         long restNanos = FIRST_REST_NANOS;
         long restUntilNanos = System.nanoTime();
+        long triedNanos = restUntilNanos;
 
         Lane(URI node) {
             this.node = node;
@@ -85,12 +92,13 @@ final class Streams {
     private final List<Lane> lanes = new ArrayList<>();
     private final Map<URI, Lane> gatewayLanes = new LinkedHashMap<>();
     private final List<Runnable> whenOpen = new ArrayList<>();
+    private final Backlog backlog = new Backlog();
     private final LongAdder calls = new LongAdder();
     private final AtomicBoolean ticking = new AtomicBoolean();
     private volatile Destinations destinations = Destinations.NONE;
     private long tickNanos = System.nanoTime();
     /** Whether any stream has opened. After that, one that is slow to open is taken for a busy node's, not a gateway's. */
-    private boolean offered;
+    private volatile boolean offered;
     private long calledNanos;
     private long callsSeen;
     /** Calls a second, smoothed so that one burst opens no streams. */
@@ -122,17 +130,48 @@ final class Streams {
         whenOpen.add(task);
     }
 
-    /** Sends a call, unless no stream is open to a node that has not rejected it. */
+    /** Sends a call or keeps it for later, unless it must go without a stream. */
     boolean offer(Errand errand) {
         calls.increment();
         if (!ticking.get() && calls.sum() >= CALLS_TO_START && transport.surroundings().streamTls() != null
                 && ticking.compareAndSet(false, true)) {
             transport.execute(this::tick);
         }
-        Stream stream = choose(errand);
-        if (stream == null) return false;
-        (errand.needsNewConnection(stream.node) ? detours.insteadOf(stream) : stream).add(errand);
+        if (backlog.size() == 0) {
+            Stream stream = choose(errand);
+            if (stream == null && !isOutage()) return false;
+            if (stream != null && !stream.isFull()) {
+                give(errand, stream);
+                return true;
+            }
+        }
+        // Room may have come since it looked.
+        if (backlog.add(errand)) sendBacklog();
         return true;
+    }
+
+    private void give(Errand errand, Stream stream) {
+        (errand.needsNewConnection(stream.node) ? detours.insteadOf(stream) : stream).add(errand);
+    }
+
+    private void sendBacklog() {
+        if (backlog.size() == 0) return;
+        backlog.send(errand -> {
+            Stream stream = choose(errand);
+            if (stream == null) return isOutage() ? null : errand::sendWithoutStream;
+            return stream.isFull() ? null : () -> give(errand, stream);
+        });
+    }
+
+    private boolean isOutage() {
+        return offered && transport.nodes().hasLatestFailed()
+                && destinations.streams().stream().allMatch(Stream::isClosed);
+    }
+
+    /** Nodes may serve though they give no stream and fail their health checks. */
+    private void tryOldestWithoutStream() {
+        var untried = new AtomicBoolean(true);
+        backlog.send(errand -> untried.getAndSet(false) ? errand::sendWithoutStream : null);
     }
 
     private @Nullable Stream choose(Errand errand) {
@@ -160,8 +199,8 @@ final class Streams {
         if (stream.isClosed() || errand.call.rejectedBy().contains(stream.node)) return REJECTED;
         // If all are silent, the leading region has probably been lost, and the next is being elected.
         long place = !stream.isFar() ? (stream.isSilent() ? 3 : 0) : stream.isSuccessor() ? 1 : 2;
-        return (stream.isSilent() ? SILENT : 0) + place * FAR
-                + (stream.node.equals(errand.lastNode()) ? FAILED_LAST : 0);
+        return (stream.isSilent() ? SILENT : 0) + place * FAR + (stream.isFull() ? FULL : 0)
+                + (stream.node.equals(errand.lastNode()) || stream.hasItsShare() ? FAILED_LAST : 0);
     }
 
     /** A tick that throws, as for want of a thread, must not be the last, since no call on a stream would time out again. */
@@ -179,7 +218,8 @@ final class Streams {
     /** Returns whether there are streams, or calls that want some. */
     private boolean review() {
         List<Stream> streams = streams();
-        streams.forEach(Stream::watch);
+        long behindNanos = backlog.ageNanos(System.nanoTime());
+        streams.forEach(stream -> stream.watch(behindNanos));
         boolean needed = measure(streams);
         arrange();
         if (destinations.streams().stream().anyMatch(stream -> !stream.isSilent())) {
@@ -187,6 +227,8 @@ final class Streams {
                 if (stream.isSilent()) stream.sendElsewhere();
             }
         }
+        sendBacklog();
+        if (isOutage()) tryOldestWithoutStream();
         boolean detouring = detours.tend();
         if (!needed && streams.isEmpty() && !detouring) return false;
         transport.probe();
@@ -211,7 +253,7 @@ final class Streams {
         rate += (made * 1e9 / Math.max(TICK.toNanos(), nowNanos - tickNanos) - rate) / TICKS_IN_RATE;
         callsSeen += made;
         tickNanos = nowNanos;
-        int load = 0;
+        int load = backlog.size();
         // One URL may be a load balancer's, with many nodes behind it.
         int nodes = streams.stream().anyMatch(Streams::knowsRegions) ? 1 : urls;
         int threads = 0;
@@ -351,6 +393,7 @@ final class Streams {
             if (!stream.isClosed()) return stream;
             lane.stream = null;
             lane.doubted = !stream.hasOpened();
+            lane.interrupted = lane.doubted || !stream.isRetired();
             // A URL that connects but gives no stream is probably a gateway that never will, so it is asked ever less.
             lane.restNanos = stream.hasConnected() && !offered
                     ? Math.min(LONGEST_REST_NANOS, 2 * lane.restNanos)
@@ -358,11 +401,21 @@ final class Streams {
             lane.restUntilNanos = System.nanoTime()
                     + (stream.hasOpened() && !stream.isSilent() ? TICK.toNanos() : lane.restNanos);
         }
-        if (keep && System.nanoTime() - lane.restUntilNanos >= 0 && transport.nodes().isWell(lane.node)) {
-            Stream fresh = new Stream(lane.node, transport, this::arrange, () -> transport.nodes().fail(lane.node));
+        if (keep && mayOpen(lane)) {
+            Stream fresh = new Stream(lane.node, transport, this::arrange, () -> transport.nodes().fail(lane.node),
+                    this::sendBacklog);
+            if (lane.interrupted && !destinations.streams().isEmpty()) fresh.easeIn();
+            lane.triedNanos = System.nanoTime();
             lane.stream = fresh;
             fresh.start(authorization);
         }
         return lane.stream;
+    }
+
+    private boolean mayOpen(Lane lane) {
+        long nowNanos = System.nanoTime();
+        return (nowNanos - lane.restUntilNanos >= 0 && transport.nodes().isWell(lane.node))
+                || (backlog.size() > 0 && nowNanos - lane.triedNanos >= transport.silence().toNanos() && isOutage()
+                        && !transport.nodes().isResting(lane.node));
     }
 }

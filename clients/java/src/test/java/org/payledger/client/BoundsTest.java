@@ -132,6 +132,52 @@ class BoundsTest {
     }
 
     @Test
+    void aBacklogWaitsOutRefusalsAndThenGoesOldestFirst() throws InterruptedException {
+        LedgerClient client = streamingClient();
+        node.script = line -> failed(503, "unavailable");
+        var calls = transfers(client, 40_000);
+        Thread.sleep(2_000);
+        assertThat(node.lines.stream().map(BoundsTest::key).distinct().count())
+                .isLessThanOrEqualTo(3L * Window.LEAST * (1 + 2 * secondsSoFar()));
+
+        node.lines.clear();
+        node.script = line -> applied(key(line));
+        assertThat(calls).allMatch(call -> call.join() instanceof Outcome.Applied);
+        List<Integer> order = node.lines.stream().map(line -> Integer.parseInt(key(line).substring(1))).toList();
+        assertThat(order.subList(0, 1_000)).allMatch(number -> number < 30_000);
+    }
+
+    @Test
+    void aQuietNodeIsSilentLaterWhileCallsHaveLongWaitedForRoom() throws InterruptedException {
+        Duration attemptTimeout = Duration.ofSeconds(4);
+        var transport = new Transport(List.of(node.url()), new RealSurroundings(false, null, attemptTimeout),
+                attemptTimeout);
+        var stream = new org.payledger.client.Stream(node.url(), transport, () -> {}, () -> {}, () -> {});
+        node.script = line -> null;
+        stream.start("Bearer secret");
+        while (!stream.hasOpened())
+            Thread.sleep(10);
+        stream.add(errand(transport, 1));
+        while (stream.quietNanos() < transport.silence().toNanos() || node.lines.isEmpty())
+            Thread.sleep(10);
+        stream.watch(attemptTimeout.toNanos());
+        assertThat(stream.isSilent() && stream.quietNanos() < attemptTimeout.toNanos() / 2).isFalse();
+        stream.watch(0);
+        assertThat(stream.isSilent()).isTrue();
+    }
+
+    @Test
+    void callsThatAreMadeWhileNoNodeListensAreNotEachTried() throws InterruptedException {
+        LedgerClient client = streamingClient();
+        node.close();
+        assertThat(client.withTimeout(Duration.ofSeconds(1)).transfer("first", TRANSFER).join())
+                .isInstanceOf(Outcome.Unknown.class);
+        var calls = transfers(client.withTimeout(Duration.ofSeconds(2)), 5_000);
+        assertThat(calls).allMatch(call -> call.join() instanceof Outcome.Unknown);
+        assertThat(client.resends()).isLessThanOrEqualTo(50L * secondsSoFar());
+    }
+
+    @Test
     void anAttemptThatItsNodeHasNotReachedDoesNotTimeOut() throws InterruptedException {
         Duration attemptTimeout = Duration.ofMillis(1);
         var transport = new Transport(List.of(node.url()), new RealSurroundings(false, null, attemptTimeout),
@@ -171,10 +217,16 @@ class BoundsTest {
     }
 
     private static void addCall(Transport transport, Attempts attempts, int bytes) {
+        attempts.add(errand(transport, bytes));
+    }
+
+    private static Errand errand(Transport transport, int bytes) {
         var call = new Call<>(transport, Duration.ofMinutes(1), Shape.ID, () -> {});
-        attempts.add(new Errand(new Streams(transport, transport.nodes().urls(), ""), call, bytes, () -> {}) {
+        return new Errand(new Streams(transport, transport.nodes().urls(), ""), call, bytes, () -> {}) {
             @Override
-            void writeFields(JsonText line) {}
+            void writeFields(JsonText line) {
+                line.ascii("\"path\":\"/v1/transfers\"}");
+            }
 
             @Override
             int target() {
@@ -183,7 +235,7 @@ class BoundsTest {
 
             @Override
             void sendWithoutStream() {}
-        });
+        };
     }
 
     @Test

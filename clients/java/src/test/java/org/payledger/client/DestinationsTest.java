@@ -55,6 +55,6 @@ class DestinationsTest {
 
     @SuppressWarnings("NullAway") // Only a stream that is started uses its transport.
     private static Stream unopenedStream(String host) {
-        return new Stream(URI.create("http://" + host + ".invalid"), null, () -> {}, () -> {});
+        return new Stream(URI.create("http://" + host + ".invalid"), null, () -> {}, () -> {}, () -> {});
     }
 }
