@@ -85,3 +85,15 @@ A tenth of the full size, 6 million accounts and 10 million transactions, ran th
 
 The limit of 105 s ended the other two runs after `finish` and before the first transfer, so the pause at this size is not known. The
 full size has not been run, and no run was large enough to reach the bound on memory.
+
+## Where the time goes
+
+These are single runs of 2.4 million accounts and 4 million transactions, on four cores of an overloaded machine. With eight shards, a
+profile gave the shards' steps 50% of the samples, parsing 16%, flushes and merges 10%, and the compilers and the collector most of the rest.
+
+- **Every shard goes through every record of a batch, three times,** while the others write to those records. Those loops had about a
+  tenth of all samples, and their cost grows with the number of shards. [A trial](trials/import-shares/README.md) removes them. Five of the six runs that were to
+  compare it passed their limit of 75 s, so it has shown no gain.
+- **Each step waits for its slowest shard.** With that trial and 12 shards, the slowest shard of each step used 27 s of processor time in
+  all, and the mean shard 17.5 s. Applying took 14.8 s of the 27, remembering and tidying 5.4 s, looking up 4.2 s, and checking balances 2.4 s.
+- **Nothing is applied during a checkpoint or a collection.** In that run, the two checkpoints took 5.4 s and the collector 6.2 s. No shard ever waited for a flush.
