@@ -21,6 +21,11 @@ public interface Storage {
         return new LsmStorage(memoryBytes, maxIndexBytes, random);
     }
 
+    /** The same, for stores that may come of a restore. Those with workers fetch their remote files in the background. */
+    static Storage create(long memoryBytes, long maxIndexBytes, RandomGenerator random, RemoteFiles remote) {
+        return new LsmStorage(memoryBytes, maxIndexBytes, random, remote);
+    }
+
     static Storage create(long memoryBytes, RandomGenerator random) {
         return create(memoryBytes, Long.MAX_VALUE, random);
     }

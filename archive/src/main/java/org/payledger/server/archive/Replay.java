@@ -53,10 +53,12 @@ final class Replay implements AutoCloseable {
         Path files = Files.createDirectories(work.resolve("checkpoint"));
         String manifest = checkpoint.manifest();
         var shared = new SharedFiles(archive.store(), archive.files());
-        if (manifest != null) shared.fetchAll(manifest, files, copied);
+        if (manifest != null) shared.fetchAll(manifest, files, workshop.deferral(), copied);
         CheckedFiles.listAllIn(files);
         checked = CheckedFiles.in(files);
-        store = Storage.create(MEMORY_BYTES, workshop.random().split()).open(work.resolve("store"));
+        store = Storage
+                .create(MEMORY_BYTES, Long.MAX_VALUE, workshop.random().split(), RemoteObjects.in(archive.store()))
+                .open(work.resolve("store"));
         try {
             if (manifest != null) store.restore(files);
             Disk.deleteTree(files);
@@ -75,7 +77,12 @@ final class Replay implements AutoCloseable {
      * @param copied told of the bytes as they are fetched
      */
     record Workshop(Path directory, LedgerRules rules, SlotMap genesis, RandomGenerator.SplittableGenerator random,
-            LongConsumer copied, Consumer<String> warn) {}
+            LongConsumer copied, Consumer<String> warn, Deferral deferral) {
+        Workshop(Path directory, LedgerRules rules, SlotMap genesis, RandomGenerator.SplittableGenerator random,
+                LongConsumer copied, Consumer<String> warn) {
+            this(directory, rules, genesis, random, copied, warn, Deferral.NONE);
+        }
+    }
 
     /** Starts from a checkpoint, or from an earlier one if that cannot be read. */
     static Replay from(ShardArchive archive, Stretch stretch, Checkpoint.Name latest, Workshop workshop)

@@ -1,6 +1,7 @@
 package org.payledger.server.archive;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -11,6 +12,7 @@ import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Codec;
+import org.payledger.codec.Since;
 import org.payledger.ledger.protocol.Volume;
 import org.payledger.ledger.shard.state.Catalogue;
 import org.payledger.ledger.store.Store;
@@ -18,7 +20,9 @@ import org.payledger.server.api.Times;
 import org.payledger.server.objects.BadObject;
 import org.payledger.server.objects.ObjectStore;
 import org.payledger.server.volumes.VolumeFiles;
+import org.payledger.storage.NotFetched;
 import org.payledger.storage.files.CheckedFiles;
+import org.payledger.storage.files.Disk;
 import org.payledger.storage.files.SealedFile;
 
 /**
@@ -28,8 +32,10 @@ import org.payledger.storage.files.SealedFile;
  * @param location of the point's objects
  * @param revoked the hashes of the API keys that the archive knew to be revoked
  * @param history null if no volume has been found
+ * @param defersHistory true if the nodes may serve before they have fetched all, and otherwise null
  */
-public record Restoration(String location, RestorePoint point, List<String> revoked, @Nullable History history) {
+public record Restoration(String location, RestorePoint point, List<String> revoked, @Nullable History history,
+        @Since(8) @Nullable Boolean defersHistory) {
     /** How many shards one process fetches at a time. Each takes a core, and memory for a store. */
     public static final int AT_ONCE = Math.clamp(Runtime.getRuntime().maxMemory() >> 28, 1,
             Runtime.getRuntime().availableProcessors());
@@ -47,7 +53,11 @@ public record Restoration(String location, RestorePoint point, List<String> revo
     public record History(String location, List<VolumeFiles.Name> volumes) {}
 
     public Restoration(String location, RestorePoint point, List<String> revoked) {
-        this(location, point, revoked, null);
+        this(location, point, revoked, null, null);
+    }
+
+    public Restoration deferringHistory() {
+        return new Restoration(location, point, revoked, history, true);
     }
 
     /**
@@ -72,7 +82,7 @@ public record Restoration(String location, RestorePoint point, List<String> revo
             }
             faults.forEach(fault -> warn.accept(fault.getMessage()));
         }
-        return new Restoration(location, point, revoked, wanted);
+        return new Restoration(location, point, revoked, wanted, defersHistory);
     }
 
     public static Restoration read(Path file) throws IOException {
@@ -92,18 +102,39 @@ public record Restoration(String location, RestorePoint point, List<String> revo
     public void fetch(ObjectStore store, int shard, int clusterVersion, Path into,
             RandomGenerator.SplittableGenerator random,
             Listener listener) throws IOException {
+        fill(store, shard, clusterVersion, into, random, listener, Deferral.NONE);
+    }
+
+    /**
+     * The same, but it may leave history at the source. If some of that is needed here and cannot be read, it begins again and
+     * fetches all, since only then can it tell which checkpoint is sound.
+     */
+    public void fetch(ObjectStore store, int shard, int clusterVersion, Path into,
+            RandomGenerator.SplittableGenerator random, Listener listener, Deferral deferral) throws IOException {
+        try {
+            fill(store, shard, clusterVersion, into, random, listener, deferral);
+        } catch (NotFetched e) {
+            listener.warn().accept(e.getMessage() + ", so all of shard " + shard + " is fetched first");
+            Disk.deleteTree(into);
+            fetch(store, shard, clusterVersion, Files.createDirectories(into), random, listener);
+        }
+    }
+
+    private void fill(ObjectStore store, int shard, int clusterVersion, Path into,
+            RandomGenerator.SplittableGenerator random, Listener listener, Deferral deferral) throws IOException {
         RestorePoint.Replays replays = point.replays();
         if (replays != null && shard < replays.shards().size()) {
             replay(new ClusterArchive(store, replays.cluster()).shard(shard), replays.shards().get(shard),
                     replays.shards().size(), into,
                     new Replay.Workshop(into.resolveSibling(into.getFileName() + ".replay"), point.rules(),
-                            point.genesis(), random, listener.copied(), listener.warn()));
+                            point.genesis(), random, listener.copied(), listener.warn(), deferral));
         } else if (shard < point.cuts().size()) {
-            SharedFiles.ofBackups(store).fetchAll(point.cuts().get(shard).manifest(), into, listener.copied());
+            SharedFiles.ofBackups(store).fetchAll(point.cuts().get(shard).manifest(), into, deferral,
+                    listener.copied());
             CheckedFiles.listAllIn(into);
         }
         RestoredShard.prepare(shard, point.shards(), into, point.rules(), point.timeMicros(), clusterVersion, revoked,
-                rows -> relocateVolumes(rows, listener.warn()), random.split());
+                rows -> relocateVolumes(rows, listener.warn()), random.split(), RemoteObjects.in(store));
     }
 
     /** A volume that the source lacks had yet to be copied from an earlier archive. The new cluster goes on with that. */

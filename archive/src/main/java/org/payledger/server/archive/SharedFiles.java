@@ -5,14 +5,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import org.payledger.server.objects.BadObject;
 import org.payledger.server.objects.ObjectStore;
 import org.payledger.storage.DamagedStore;
 import org.payledger.storage.files.Disk;
 import org.payledger.storage.lsm.CheckpointFiles;
+import org.payledger.storage.lsm.run.Stub;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -65,14 +69,37 @@ public record SharedFiles(ObjectStore store, String folder) {
         }
     }
 
-    /** Copies a whole checkpoint into a directory, durably. */
-    void fetchAll(String manifest, Path directory, LongConsumer copied) throws IOException {
+    /** Copies a checkpoint into a directory, durably. Stubs stand in for the files that are deferred. */
+    void fetchAll(String manifest, Path directory, Deferral deferral, LongConsumer copied) throws IOException {
         CheckpointFiles checkpoint = manifest(manifest, directory.resolve(manifest));
-        for (String name : checkpoint.names()) {
-            fetch(checkpoint, name, directory.resolve(name));
-            copied.accept(checkpoint.bytesOf(name));
-        }
+        List<String> names = checkpoint.names();
+        Set<String> deferred = checkpoint.history(deferral.newestBytes(), deferral.filterBytes());
+        var hasFailed = new AtomicBoolean();
+        AllAtOnce.runToTheEnd(IntStream.range(0, names.size()).boxed().toList(), deferral.threads(), number -> {
+            if (hasFailed.get()) return false;
+            String name = names.get(number);
+            try {
+                if (deferred.contains(name)) {
+                    writeStub(checkpoint, name, directory.resolve(name), deferral.location());
+                } else {
+                    fetch(checkpoint, name, directory.resolve(name));
+                    copied.accept(checkpoint.bytesOf(name));
+                }
+                return true;
+            } catch (IOException e) {
+                hasFailed.set(true);
+                throw e;
+            }
+        });
         Disk.syncTree(directory);
+    }
+
+    private void writeStub(CheckpointFiles checkpoint, String name, Path copy, String location) throws IOException {
+        try {
+            checkpoint.writeStub(name, copy, new Stub.Source(location, folder + name), RemoteObjects.in(store));
+        } catch (DamagedStore _) {
+            throw damaged(name);
+        }
     }
 
     /** Makes a directory that only this method writes hold a checkpoint, durably. It fetches only the files that are not there. */

@@ -3,6 +3,7 @@ package org.payledger.server.process;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -24,6 +25,7 @@ import org.payledger.server.host.log.Batch;
 import org.payledger.server.routing.BackgroundGateway;
 import org.payledger.server.shipping.Volumes;
 import org.payledger.storage.DurableStore;
+import org.payledger.storage.RemoteFiles;
 import org.payledger.storage.Storage;
 import org.payledger.storage.files.Disk;
 import org.slf4j.Logger;
@@ -42,12 +44,14 @@ final class OverruledTransactions {
     private final Hosts hosts;
     private final Volumes volumes;
     private final BackgroundGateway gateway;
+    private final RemoteFiles remoteFiles;
 
     /** Damaged files would fail again, so a replica is tried once by each process. */
     private final Set<Path> failed = new HashSet<>();
 
     OverruledTransactions(Loop loop, NodeDirectory directory, Maps maps, Hosts hosts, Volumes volumes,
-            BackgroundGateway gateway) {
+            BackgroundGateway gateway, RemoteFiles remoteFiles) {
+        this.remoteFiles = remoteFiles;
         this.gateway = gateway;
         this.loop = loop;
         this.directory = directory;
@@ -107,7 +111,8 @@ final class OverruledTransactions {
 
     private DurableStore rebuild(SetAside old, int number) throws IOException {
         Disk.deleteTree(work());
-        DurableStore store = Storage.create(MEMORY_BYTES).open(work().resolve("store"));
+        DurableStore store = Storage.create(MEMORY_BYTES, Long.MAX_VALUE, new SecureRandom(), remoteFiles)
+                .open(work().resolve("store"));
         try {
             Path checkpoint = old.checkpoint();
             if (checkpoint != null) store.restore(checkpoint);

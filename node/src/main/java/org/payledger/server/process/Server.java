@@ -37,6 +37,7 @@ import org.payledger.server.api.ApiServer;
 import org.payledger.server.api.ResendingRoutes;
 import org.payledger.server.api.TimeRoutes;
 import org.payledger.server.api.Traffic;
+import org.payledger.server.archive.RemoteObjects;
 import org.payledger.server.audit.Auditor;
 import org.payledger.server.auth.DoubtedTime;
 import org.payledger.server.backup.CutRoutes;
@@ -62,6 +63,7 @@ import org.payledger.server.http.Limits;
 import org.payledger.server.http.Routes;
 import org.payledger.server.node.MapChart;
 import org.payledger.server.node.Node;
+import org.payledger.server.objects.Location;
 import org.payledger.server.shipping.ArchiveRoutes;
 import org.payledger.server.shipping.Archiving;
 import org.payledger.server.stripe.OldCharges;
@@ -82,6 +84,7 @@ public final class Server implements AutoCloseable {
     /** What has been started, the latest first, which is the order in which it stops. */
     private final Deque<AutoCloseable> started;
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    private final RemoteObjects remoteFiles = new RemoteObjects(Location::open);
     private final NodeDirectory directory;
     private final NodeConfig config;
     private final Tuning tuning;
@@ -114,7 +117,8 @@ public final class Server implements AutoCloseable {
         Disk.createDirectories(directory.data());
         directory.requireOneFileSystem();
         NativeLibraries.load(directory.data());
-        FirstStates.fetch(directory, config.node(), maps.current());
+        FirstStates.fetch(directory, config.node(), maps.current(), tuning.indexMemoryBytes());
+        keep(remoteFiles);
         directory.adoptEarlierWitness(config);
         credentials = new Credentials(directory, config);
         CertificateExpiry.addTo(registry, InstantSource.system(), this::expiry);
@@ -221,7 +225,7 @@ public final class Server implements AutoCloseable {
                 tuning.checkpointLogBytes(), LogRoom.on(directory.data()), /* thrifty= */ true, ThisMachine.bootId(),
                 ThisMachine.startedAtNanos());
         return new Node.Environment(loops.loops(), network, directory, maps, chart, consensus,
-                Storage.create(tuning.storeMemoryBytes(), tuning.indexMemoryBytes(), new SecureRandom()),
+                Storage.create(tuning.storeMemoryBytes(), tuning.indexMemoryBytes(), new SecureRandom(), remoteFiles),
                 tuning.rebuildAfter(), registry,
                 ThisMachine.compilingMillis(), new SpeedProbe(), ThisMachine.core(),
                 new OldCharges(loops.loops().first()), Archiving.DEFAULT);
@@ -257,7 +261,7 @@ public final class Server implements AutoCloseable {
         auditor.addTo(routes);
         keep(new Chore(loop, "list overruled transactions", Duration.ofSeconds(2),
                 new OverruledTransactions(loop, directory, node.cluster().maps(), node.hosts(), node.volumes(),
-                        node.background())::round));
+                        node.background(), remoteFiles)::round));
         keep(new Chore(loop, "list what a takeover lacks", Duration.ofSeconds(2),
                 new UnarchivedTransactions(loop, directory, node.cluster().maps(), node.hosts(), node.volumes(),
                         node.archiver())::round));

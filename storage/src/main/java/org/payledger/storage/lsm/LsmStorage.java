@@ -13,6 +13,7 @@ import org.payledger.ledger.store.Table;
 import org.payledger.runtime.Loop;
 import org.payledger.storage.DurableStore;
 import org.payledger.storage.MemoryLimits;
+import org.payledger.storage.RemoteFiles;
 import org.payledger.storage.Storage;
 import org.payledger.storage.StorageWork;
 import org.payledger.storage.lsm.memtable.ChunkPool;
@@ -22,6 +23,7 @@ import org.payledger.storage.lsm.run.PageSums;
 import org.payledger.storage.lsm.run.Run;
 import org.payledger.storage.lsm.run.RunInfo;
 import org.payledger.storage.lsm.run.Shape;
+import org.payledger.storage.lsm.run.Stub;
 import org.payledger.storage.lsm.work.Workers;
 
 /** The memory that a node's stores share. */
@@ -48,6 +50,7 @@ public final class LsmStorage implements Storage {
     final AtomicLong stalls = new AtomicLong();
     /** See {@code Probe.Placing}. */
     final long secret;
+    final RemoteFiles remote;
 
     private final long bufferBytes;
     /** For filters, indexes and resident tables. The buffers may use what those leave. */
@@ -56,15 +59,20 @@ public final class LsmStorage implements Storage {
     private final AtomicLong residentBytes = new AtomicLong();
 
     public LsmStorage(long bufferBytes, long maxIndexBytes, RandomGenerator random) {
-        this(bufferBytes, maxIndexBytes, Math.max(MemoryLimits.storeBytes() - bufferBytes / LEAST_BUFFER_SHARE,
-                MemoryLimits.storeBytes() / 2), random);
+        this(bufferBytes, maxIndexBytes, random, RemoteFiles.NONE);
     }
 
-    LsmStorage(long bufferBytes, long maxIndexBytes, long maxLastingBytes, RandomGenerator random) {
+    public LsmStorage(long bufferBytes, long maxIndexBytes, RandomGenerator random, RemoteFiles remote) {
+        this(bufferBytes, maxIndexBytes, Math.max(MemoryLimits.storeBytes() - bufferBytes / LEAST_BUFFER_SHARE,
+                MemoryLimits.storeBytes() / 2), random, remote);
+    }
+
+    LsmStorage(long bufferBytes, long maxIndexBytes, long maxLastingBytes, RandomGenerator random, RemoteFiles remote) {
         if (bufferBytes <= 0) throw new IllegalArgumentException("a memory budget of " + bufferBytes + " bytes");
         this.bufferBytes = bufferBytes;
         this.maxLastingBytes = maxLastingBytes;
         this.random = random;
+        this.remote = remote;
         chunks = new ChunkPool(bufferBytes / LEAST_BUFFER_SHARE);
         long pageBytes = Math.min(Math.min(maxIndexBytes, maxLastingBytes) / 8, Runtime.getRuntime().maxMemory() / 32);
         indexes = new IndexMemory(() -> Math.min(maxIndexBytes, Math.max(0, maxLastingBytes - residentBytes.get())),
@@ -155,12 +163,13 @@ public final class LsmStorage implements Storage {
     public void verify(Path checkpoint, String file) throws IOException {
         for (RunInfo run : Manifest.ofCheckpoint(checkpoint).runs()) {
             if (run.file().equals(file)) Run.verify(checkpoint.resolve(file), run);
+            if (file.equals(run.file() + Stub.SUFFIX)) Stub.verify(checkpoint.resolve(run.file()), run);
         }
     }
 
     @Override
     public byte @Nullable [] readJournal(Path checkpoint, long position) throws IOException {
-        return CheckpointJournal.read(checkpoint, position);
+        return CheckpointJournal.read(checkpoint, position, remote);
     }
 
     private LsmStore open(Path directory, Workers workers, @Nullable Path checkpoint) {

@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import org.payledger.runtime.Loop;
 import org.payledger.simulator.Machine;
 import org.payledger.simulator.Simulation;
+import org.payledger.storage.RemoteFiles;
 
 /** Stores on a simulated machine. Their background work goes on only while the simulation is run. */
 final class SimulatedStore {
@@ -21,6 +22,7 @@ final class SimulatedStore {
     private final long memoryBytes;
     /** Applies from the next start. */
     long indexBytes;
+    RemoteFiles remote = RemoteFiles.NONE;
     LsmStorage storage;
     private Loop loop;
 
@@ -39,7 +41,7 @@ final class SimulatedStore {
     /** Starts a process, after the one before has ended. */
     void start() {
         loop = machine.start(1).loops().first();
-        storage = new LsmStorage(memoryBytes, indexBytes, simulation.scheduler().random().split());
+        storage = new LsmStorage(memoryBytes, indexBytes, simulation.scheduler().random().split(), remote);
     }
 
     Path path(String name) {

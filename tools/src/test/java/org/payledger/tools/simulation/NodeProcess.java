@@ -22,6 +22,7 @@ import org.payledger.ledger.gateway.legacy.FailedCharges;
 import org.payledger.runtime.Loop;
 import org.payledger.runtime.Loops;
 import org.payledger.server.archive.ArchiveStatus;
+import org.payledger.server.archive.RemoteObjects;
 import org.payledger.server.audit.AuditStatus;
 import org.payledger.server.audit.SimulatedAudit;
 import org.payledger.server.backup.Cuts;
@@ -99,7 +100,9 @@ final class NodeProcess {
                 _ -> plan.logRoomBytes(), plan.thrifty(),
                 Long.toString(machine.bootId()), loops.first().nanoTime());
         var environment = new Node.Environment(loops, process.network(), directory, maps, chart, consensus,
-                Storage.create(plan.storeMemoryBytes(), plan.indexMemoryBytes(), random), plan.rebuildAfter(),
+                Storage.create(plan.storeMemoryBytes(), plan.indexMemoryBytes(), random,
+                        new RemoteObjects(archiving.stores())),
+                plan.rebuildAfter(),
                 new CompositeMeterRegistry(),
                 () -> 0, () -> machine.turnDelay().toNanos(), new HindranceMeter.Core(() -> 0, process::starvedNanos),
                 FailedCharges.UNKNOWN, archiving);

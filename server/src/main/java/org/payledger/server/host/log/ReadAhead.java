@@ -17,6 +17,7 @@ import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.shard.keys.Resends;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.server.host.log.Caller.Refusal;
+import org.payledger.storage.NotFetched;
 import org.payledger.storage.ViewTakenBack;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -123,7 +124,8 @@ public final class ReadAhead implements Proposals.Log {
         List<Caller> waiting = new ArrayList<>();
         for (int i = 0; i < frames.size(); i++) {
             if (!damaged && fatal.containsKey(i)) {
-                LOG.error("A frame of commands failed in its rehearsal, so it is not logged", fatal.get(i));
+                if (!(fatal.get(i) instanceof NotFetched))
+                    LOG.error("A frame of commands failed in its rehearsal, so it is not logged", fatal.get(i));
                 callers.get(i).refuse(Refusal.OVERLOADED);
             } else {
                 sound.add(frames.get(i));

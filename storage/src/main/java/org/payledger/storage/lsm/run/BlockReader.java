@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
 import org.payledger.storage.lsm.bytes.Bytes;
 
 /** Reads, checks and decompresses a run's blocks. It keeps the last one, and reads ahead when they come in order. */
@@ -30,6 +31,8 @@ public final class BlockReader {
     private int loaded = -1;
     private int firstBuffered;
     private int endBuffered;
+    /** Set if the buffer may have been filled from a remote run. */
+    private @Nullable Stub stub;
 
     public BlockReader(Run run, BlockCache.Access cache) {
         this.cache = cache;
@@ -72,7 +75,11 @@ public final class BlockReader {
         start = (int) (run.index.start(block) - run.index.start(firstBuffered));
         end = (int) (run.index.start(block + 1) - run.index.start(firstBuffered)) - Integer.BYTES;
         if (Bytes.getInt(buffer, end) != run.info.blockChecksum(block, buffer, start, end - start)) {
-            throw run.file.damaged("block " + block + " fails its checksum");
+            String problem = "block " + block + " fails its checksum";
+            if (stub == null) throw run.file.damaged(problem);
+            firstBuffered = 0;
+            endBuffered = 0;
+            throw stub.failure("its " + problem);
         }
         return end - start;
     }
@@ -95,6 +102,7 @@ public final class BlockReader {
         firstBuffered = 0;
         endBuffered = 0;
         buffer = Bytes.atLeast(buffer, length);
+        stub = run.file.stub();
         run.file.read(from, ByteBuffer.wrap(buffer, 0, length));
         firstBuffered = block;
         endBuffered = after;
