@@ -33,6 +33,9 @@ public interface Examination {
         return false;
     }
 
+    /** Says that the replica has taken its last ruling, which was to obey. Until then a peer can still have the order declined. */
+    default void obeying() {}
+
     /** Says that the order has ended, whether or not it was obeyed. */
     default void close() {}
 }

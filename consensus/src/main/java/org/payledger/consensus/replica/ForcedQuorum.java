@@ -371,7 +371,7 @@ final class ForcedQuorum {
             case Examination.Obey obey -> {
                 decided = true;
                 refusal = null;
-                return check.planFor(obey);
+                return check.obey(obey);
             }
         }
         return null;

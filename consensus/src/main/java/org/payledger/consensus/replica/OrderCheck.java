@@ -58,9 +58,11 @@ final class OrderCheck {
         return given;
     }
 
-    Plan.Force planFor(Examination.Obey obey) {
-        return new Plan.Force(Math.max(next.id(), obey.lineageId()),
-                Objects.requireNonNull(begun).resultNow().ends().get(obey.kept()), obey.entries());
+    /** Call it only to carry the plan out. */
+    Plan.Force obey(Examination.Obey obey) {
+        Tail.Examined examined = Objects.requireNonNull(begun).resultNow();
+        examined.examination().obeying();
+        return new Plan.Force(Math.max(next.id(), obey.lineageId()), examined.ends().get(obey.kept()), obey.entries());
     }
 
     boolean mayBeCountedOn() {

@@ -21,6 +21,7 @@ final class OrderGuard implements Examination {
     private final OrderClaim claim;
     private final Examination guarded;
     private @Nullable Ruling last;
+    private boolean isObeyed;
     /** The map by which the replica was last found whole. */
     private @Nullable ClusterMap cleared;
 
@@ -61,11 +62,17 @@ final class OrderGuard implements Examination {
         return guarded.mayBeCountedOn();
     }
 
+    @Override
+    public void obeying() {
+        isObeyed = true;
+        guarded.obeying();
+    }
+
     /** No other shard counts on an order that its own examination has declined. */
     @Override
     public void close() {
         guarded.close();
-        claim.end(last instanceof Obey || (!(last instanceof Decline) && guarded.mayBeCountedOn()));
+        claim.end(isObeyed || (!(last instanceof Decline) && guarded.mayBeCountedOn()));
     }
 
     private boolean isCleared(ClusterMap map) {

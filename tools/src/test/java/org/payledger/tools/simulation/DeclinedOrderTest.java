@@ -5,12 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import org.payledger.testkit.KnownIssue;
 
 /** The nodes 0 and 1 return just before node 2 would have obeyed its order. All times are simulated. */
 final class DeclinedOrderTest {
     @Test
-    @KnownIssue(symptom = "\\[a leader, with .*has claimed the shard for another copy.*declined to force a quorum.*\\] Expecting value to be true")
     void anOrderThatIsDeclinedAtTheLastMomentLeavesNoClaim() throws IOException {
         Duration untilObeyed;
         try (var archive = new ArchiveScript(Plan.calm())) {
