@@ -1,11 +1,11 @@
 # `--spare` accepts an alias of the archive
 
-**Found by** the tester of the regions, a model. **It is open.**
+**Found by** the tester of the regions, a model.
 
 **How it showed.** `cluster archive --spare` took a symbolic link to the archive, and reported that history was also kept there.
 
 **Cause.** The two locations are compared by name.
 
-**Proposed fix.** Look for the archive's own origin at the spare location, which catches any alias. There was no time to make it and test it again.
+**Fix.** The trial object that the node writes to the spare location is also looked for in the archive. That catches any alias, also when it is the archive that moves. Looking for the archive's origin at the spare location, as first proposed, would have refused a true replica of the bucket.
 
-**Test.** `SpareLocationTest.anotherNameOfTheArchiveIsNoSpare`, a known issue.
+**Test.** `SpareLocationTest.anotherNameOfTheArchiveIsNoSpare` and `anotherNameOfTheSpareIsNoArchive`.

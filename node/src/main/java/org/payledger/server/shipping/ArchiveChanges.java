@@ -23,6 +23,8 @@ public record ArchiveChanges(@Nullable String location, @Nullable Integer restor
     /** As {@code spare}, it means that there is to be none. */
     public static final String NO_SPARE = "none";
 
+    private static final String SAME_LOCATION = "the spare must be in another location than the archive";
+    private static final String NO_ARCHIVE = "the cluster has no archive, so give a location";
     static final String HAS_HISTORY = "some history is only in the archive, so that can be moved but not turned off";
 
     public ArchiveChanges(@Nullable String location, @Nullable Integer restoreDays, @Nullable Integer hotDays) {
@@ -36,15 +38,28 @@ public record ArchiveChanges(@Nullable String location, @Nullable Integer restor
      */
     public CompletableFuture<UnaryOperator<ClusterMap>> prepare(Archiver archiver, ClusterMap known,
             BackgroundGateway ledger) {
-        if (spare == null) return prepareArchive(archiver, known, ledger);
-        CompletableFuture<?> tried = spare.equals(NO_SPARE)
-                ? Chore.DONE
-                : archiver.tryOutSpare(spare).exceptionally(failure -> {
-                    throw new Problem(422, "cluster_change_refused",
-                            "the node cannot write to the spare location: " + Destination.reasonOf(failure));
-                });
-        return tried.thenCompose(_ -> prepareArchive(archiver, known, ledger))
-                .thenApply(change -> map -> withSpare(change.apply(map), spare));
+        return tryOutSpare(archiver, known).thenCompose(_ -> prepareArchive(archiver, known, ledger))
+                .thenApply(change -> spare == null ? change : map -> withSpare(change.apply(map), spare));
+    }
+
+    /** A spare location that is down must not keep a lost archive from being replaced. */
+    private CompletableFuture<Void> tryOutSpare(Archiver archiver, ClusterMap known) {
+        if (spare == null && location == null) return Chore.DONE;
+        if (location == null && known.archive() == null) throw new Problem(422, "cluster_change_refused", NO_ARCHIVE);
+        ArchiveSettings next = over(known.archive());
+        String tried = spare != null ? spare : next.spare();
+        if (tried == null || tried.equals(NO_SPARE) || tried.equals(next.location())) return Chore.DONE;
+        return archiver.tryOutSpare(tried, next.location()).exceptionally(failure -> {
+            if (spare == null) return false;
+            throw new Problem(422, "cluster_change_refused",
+                    "the node cannot write to the spare location, or compare it with the archive: "
+                            + Destination.reasonOf(failure));
+        }).thenAccept(isAlias -> {
+            if (isAlias) {
+                throw new Problem(422, "cluster_change_refused",
+                        SAME_LOCATION + ", and " + tried + " is another name for " + next.location());
+            }
+        });
     }
 
     private static ClusterMap withSpare(ClusterMap map, String spare) {
@@ -55,7 +70,7 @@ public record ArchiveChanges(@Nullable String location, @Nullable Integer restor
                     "a spare location cannot be set during an upgrade: run `payledger cluster finalize` first");
         }
         if (spare.equals(archive.location()))
-            throw new IllegalArgumentException("the spare must be in another location than the archive");
+            throw new IllegalArgumentException(SAME_LOCATION);
         return map.withArchive(archive.withSpare(spare));
     }
 
@@ -92,7 +107,7 @@ public record ArchiveChanges(@Nullable String location, @Nullable Integer restor
 
     private ArchiveSettings over(@Nullable ArchiveSettings old) {
         if (old == null) {
-            if (location == null) throw new IllegalArgumentException("the cluster has no archive, so give a location");
+            if (location == null) throw new IllegalArgumentException(NO_ARCHIVE);
             return new ArchiveSettings(location, requireNonNullElse(restoreDays, ArchiveSettings.DEFAULT_RESTORE_DAYS),
                     hotDays);
         }

@@ -192,9 +192,12 @@ public final class Archiver implements AutoCloseable {
                 }), loop);
     }
 
-    /** Fails if this node cannot write there. The others show that they see it when they read each volume back. */
-    CompletableFuture<Boolean> tryOutSpare(String location) {
-        return Chore.DONE.thenComposeAsync(_ -> evictions.spares.tryOut(location), loop);
+    /**
+     * Fails if this node cannot write there, and completes with whether it is the archive's storage. The others show that they see it
+     * when they read each volume back.
+     */
+    CompletableFuture<Boolean> tryOutSpare(String location, String archive) {
+        return Chore.DONE.thenComposeAsync(_ -> evictions.spares.tryOut(location, archive), loop);
     }
 
     private @Nullable String splitAmong(Map<Boolean, List<Integer>> seeing) {

@@ -61,12 +61,10 @@ final class SpareLocation {
         this.scratch = scratch;
     }
 
-    CompletableFuture<Boolean> tryOut(String location) {
+    /** See {@link Volumes#tryOut}. */
+    CompletableFuture<Boolean> tryOut(String location, String archive) {
         long nonce = loop.random().nextLong();
-        return loop.offload(Loop.Workers.BACKGROUND, () -> {
-            volumes.tryOut(location, nonce);
-            return true;
-        });
+        return loop.offload(Loop.Workers.BACKGROUND, () -> volumes.tryOut(location, archive, nonce));
     }
 
     /** Forgets all but some shards, whose leader this node still is, and all that it knew of another location. */

@@ -59,14 +59,24 @@ public final class Volumes {
         return stores.computeIfAbsent(location, _ -> opener.apply(resolve(location)));
     }
 
-    /** Throws unless an object can be written in a location, and read back. It blocks. */
-    void tryOut(String location, long nonce) throws IOException {
+    /**
+     * Throws unless an object can be written in a location, and read back. It blocks.
+     *
+     * @return whether that object is also in another location, which is then only another name for this one
+     */
+    boolean tryOut(String location, String other, long nonce) throws IOException {
         ObjectStore store = storeAt(location);
         String name = "trial-" + HexFormat.of().toHexDigits(nonce);
         byte[] bytes = name.getBytes(StandardCharsets.UTF_8);
         store.create(name, bytes);
         if (!Arrays.equals(store.read(name), bytes)) throw BadObject.damaged(store.describe(name), "it has changed");
-        store.delete(name);
+        try {
+            return Arrays.equals(storeAt(other).read(name), bytes);
+        } catch (BadObject _) {
+            return false;
+        } finally {
+            store.delete(name);
+        }
     }
 
     /** Brings what a location lacks of a volume from the spare location, and says whether that was all. It blocks. */

@@ -113,11 +113,17 @@ final class SpareLocationTest {
     }
 
     @Test
-    @KnownIssue(symptom = "\\[the refusal of an alias\\] Expecting actual not to be null")
     void anotherNameOfTheArchiveIsNoSpare() {
         archive.depositAndShip();
         assertThat(catchThrowable(() -> setSpare("s3://alias"))).as("the refusal of an alias")
                 .hasMessageContaining("another location than the archive");
+    }
+
+    @Test
+    void anotherNameOfTheSpareIsNoArchive() {
+        archive.bucket.apart.put("s3://alias", _ -> spare);
+        setSpare(SPARE);
+        assertThatThrownBy(() -> archive.setArchive(0, "s3://alias")).hasMessageContaining("is another name for");
     }
 
     @Test
