@@ -62,6 +62,9 @@ final class Evictions {
     /** Which of a shard's volumes the archive with an identity lacked, though the catalogue has them there. */
     private record Count(@Nullable Long identity, long atNanos, List<Volume> lacking) {}
 
+    /** @param abandoned completes if the archive is replaced meanwhile */
+    private record Round(Destination archive, Path scratch, CompletableFuture<Void> abandoned) {}
+
     private record Failure(String reason, long sinceNanos, long retryNanos) {}
 
     final SpareLocation spares;
@@ -75,10 +78,12 @@ final class Evictions {
     private final ReadBacks readBacks;
     private final int pieceBytes;
     private final @Nullable Duration evictAfter;
-    private final Path scratch;
+    private final Path firstScratch;
     private final Map<Integer, Failure> failures = new TreeMap<>();
     private final Map<Integer, List<Volume>> listed = new TreeMap<>();
     private final Map<Integer, Count> counts = new TreeMap<>();
+    private @Nullable Round lastRound;
+    private int abandonedRounds;
 
     Evictions(Loop loop, Maps maps, MapRegister register, Hosts hosts, Network network, Calls calls, Volumes volumes,
             Archiving archiving,
@@ -89,11 +94,11 @@ final class Evictions {
         this.hosts = hosts;
         this.calls = calls;
         this.volumes = volumes;
-        this.scratch = scratch;
+        firstScratch = scratch;
         pieceBytes = Math.min(MOST_PIECE_BYTES, archiving.chunkBytes());
         evictAfter = archiving.evictAfter();
         readBacks = new ReadBacks(loop, maps, hosts, network, volumes);
-        spares = new SpareLocation(loop, volumes, readBacks, scratch);
+        spares = new SpareLocation(loop, volumes, readBacks);
     }
 
     /** Reads the catalogues, for what it reports. */
@@ -103,6 +108,13 @@ final class Evictions {
         failures.keySet().retainAll(led);
         counts.keySet().retainAll(led);
         ArchiveSettings archive = maps.current().archive();
+        Round last = lastRound;
+        if (last != null && !last.archive.settings.isKeptBy(archive)) {
+            lastRound = null;
+            abandonedRounds++;
+            failures.clear();
+            last.abandoned.complete(null);
+        }
         spares.retain(led, archive == null ? null : archive.spare());
         for (ShardHost host : hosts.all()) {
 
@@ -111,12 +123,20 @@ final class Evictions {
         }
     }
 
-    /** Does what is due on each shard. It does not fail. */
+    /**
+     * Does what is due on each shard. It does not fail. An archive may be replaced because it hangs, so the round then ends at once. What it
+     * has begun goes on beside the next, with a scratch file of its own, but commits nothing.
+     */
     CompletableFuture<?> round(Destination archive) {
+        Path scratch = abandonedRounds == 0
+                ? firstScratch
+                : firstScratch.resolveSibling(firstScratch.getFileName() + "-" + abandonedRounds);
+        var round = new Round(archive, scratch, new CompletableFuture<>());
+        lastRound = round;
         CompletableFuture<Void> done = Chore.DONE;
         for (ShardHost host : hosts.all())
-            done = done.thenCompose(_ -> tend(host, archive)).thenCompose(_ -> tendSpare(host));
-        return done;
+            done = done.thenCompose(_ -> tend(host, round)).thenCompose(_ -> tendSpare(host, round));
+        return CompletableFuture.anyOf(done, round.abandoned);
     }
 
     /** The catalogues of the shards that this node leads. */
@@ -132,11 +152,12 @@ final class Evictions {
         return spare == null ? null : spares.missingOf(led(), spare);
     }
 
-    private CompletableFuture<Void> tendSpare(ShardHost host) {
+    private CompletableFuture<Void> tendSpare(ShardHost host, Round round) {
         ArchiveSettings archive = maps.current().archive();
-        return archive == null || archive.spare() == null || !host.leads()
+        return archive == null || archive.spare() == null || !host.leads() || round.abandoned.isDone()
                 ? Chore.DONE
-                : spares.tend(host, listed.getOrDefault(host.number(), List.of()), archive.spare()).thenRun(() -> {});
+                : spares.tend(host, listed.getOrDefault(host.number(), List.of()), archive.spare(), round.scratch)
+                        .thenRun(() -> {});
     }
 
     long evictedMicros() {
@@ -173,7 +194,8 @@ final class Evictions {
                 .findFirst();
     }
 
-    private CompletableFuture<Void> tend(ShardHost host, Destination archive) {
+    private CompletableFuture<Void> tend(ShardHost host, Round round) {
+        Destination archive = round.archive;
         ArchiveSettings settings = archive.settings;
         Long identity = archive.identity();
         Failure last = failures.get(host.number());
@@ -188,10 +210,11 @@ final class Evictions {
                 all -> (isWhole ? completedFuture(List.<Volume>of()) : count(host, all, settings.location(), identity))
                         .thenCompose(lacking -> identity == null
                                 ? Chore.DONE
-                                : relocate(host, all, lacking, settings)))
-                .handle((_, uncopied) -> uncopied).thenCompose(uncopied -> evict(host, archive, identity)
+                                : relocate(host, all, lacking, settings, round)))
+                .handle((_, uncopied) -> uncopied).thenCompose(uncopied -> evict(host, round, identity)
                         .thenCompose(_ -> uncopied == null ? Chore.DONE : CompletableFuture.failedFuture(uncopied)))
                 .handle((_, failure) -> {
+                    if (round.abandoned.isDone()) return null;
                     failures.remove(host.number());
                     if (failure == null || !host.leads()) return null;
                     String reason = Destination.reasonOf(failure);
@@ -236,10 +259,13 @@ final class Evictions {
                 .whenCompleteAsync((_, _) -> {}, loop);
     }
 
-    private CompletableFuture<Boolean> evict(ShardHost host, Destination archive, @Nullable Long identity) {
+    private CompletableFuture<Boolean> evict(ShardHost host, Round round, @Nullable Long identity) {
+        Destination archive = round.archive;
+        Path scratch = round.scratch;
         ArchiveSettings settings = archive.settings;
         Integer days = settings.daysOnNodes();
-        if (days == null || maps.current().clusterVersion() < Gateway.VERSION_7) return completedFuture(false);
+        if (days == null || round.abandoned.isDone() || maps.current().clusterVersion() < Gateway.VERSION_7)
+            return completedFuture(false);
         var due = new Query.Evictable(
                 TimeUnit.MICROSECONDS.convert(Objects.requireNonNullElse(evictAfter, Duration.ofDays(days))),
                 evictAfter == null);
@@ -257,7 +283,7 @@ final class Evictions {
                             files.keepSpare(VolumeFiles.Name.of(volume), scratch);
                             return true;
                         }))
-                        .thenCompose(_ -> spares.keep(host, volume, settings.spare()))
+                        .thenCompose(_ -> spares.keep(host, volume, settings.spare(), scratch))
                         .thenCompose(_ -> requireSameArchive(host, archive, identity))
                         // The mount may have gone since the last upload of the log looked at it.
                         .thenCompose(_ -> archive.write(found -> found))
@@ -297,7 +323,8 @@ final class Evictions {
 
     /** A damaged volume stays where it is, and does not hold the others back. */
     private CompletableFuture<Void> relocate(ShardHost host, List<Volume> all, List<Volume> lacking,
-            ArchiveSettings settings) {
+            ArchiveSettings settings, Round round) {
+        Path scratch = round.scratch;
         String location = settings.location();
         String spare = settings.spare();
         List<CompletableFuture<Reply>> each = new ArrayList<>();
@@ -307,18 +334,26 @@ final class Evictions {
             if (!isElsewhere && (spare == null || !lacking.contains(volume))) continue;
             String from = requireNonNull(isElsewhere ? source : spare);
             CompletableFuture<?> turn = each.isEmpty() ? Chore.DONE : each.getLast().handle((_, _) -> true);
-            each.add(turn.thenCompose(_ -> loop.offload(Loop.Workers.BACKGROUND, () -> {
-                // The archive may have been lost, and each call to it would wait for long. Nothing that is here already is read again.
-                if (isElsewhere && spare != null) volumes.restores(volume, spare, location, scratch);
-                return copy(volume, from, location);
-            }))
+            each.add(turn.thenRun(() -> requireCurrent(round))
+                    .thenCompose(_ -> loop.offload(Loop.Workers.BACKGROUND, () -> {
+                        // The archive may have been lost, and each call to it would wait for long. Nothing that is here already is read again.
+                        if (isElsewhere && spare != null) volumes.restores(volume, spare, location, scratch);
+                        return copy(volume, from, location, scratch);
+                    }))
                     .thenCompose(moved -> readBacks.confirmCopy(host, moved).thenApply(_ -> moved))
-                    .thenCompose(moved -> calls.write(volume.shard(), new Command.Relocate(moved))));
+                    .thenCompose(moved -> {
+                        requireCurrent(round);
+                        return calls.write(volume.shard(), new Command.Relocate(moved));
+                    }));
         }
         return CompletableFuture.allOf(each.toArray(CompletableFuture<?>[]::new));
     }
 
-    private Volume copy(Volume volume, String source, String location) throws IOException {
+    private static void requireCurrent(Round round) {
+        if (round.abandoned.isDone()) throw new Unavailable("the archive has changed", false);
+    }
+
+    private Volume copy(Volume volume, String source, String location, Path scratch) throws IOException {
         VolumeFiles target = volumes.at(location, volume.shard());
         VolumeFiles.Name name = VolumeFiles.Name.of(volume);
         try {
@@ -328,7 +363,7 @@ final class Evictions {
             String former = volume.former();
             if (former == null || former.equals(source)) throw e;
             try {
-                return copy(volume, former, location);
+                return copy(volume, former, location, scratch);
             } catch (IOException also) {
                 e.addSuppressed(also);
                 throw e;

@@ -43,6 +43,9 @@ final class ReadBacks {
     /** @param isCopy whether its rows have left the nodes, so that only its digests can be checked */
     private record Asked(Volume volume, boolean isCopy) {}
 
+    /** A reading of an archive that hangs must not hold up those of the next. */
+    private record Place(int shard, String location) {}
+
     private record Job(Asked asked, CompletableFuture<Verdict> verdict) {}
 
     private final Loop loop;
@@ -50,7 +53,7 @@ final class ReadBacks {
     private final Hosts hosts;
     private final Network network;
     private final Volumes volumes;
-    private final Map<Integer, Job> jobs = new HashMap<>();
+    private final Map<Place, Job> jobs = new HashMap<>();
 
     ReadBacks(Loop loop, Maps maps, Hosts hosts, Network network, Volumes volumes) {
         this.loop = loop;
@@ -103,14 +106,15 @@ final class ReadBacks {
         Volume volume = asked.volume;
         ShardHost host = hosts.get(volume.shard());
         if (host == null || !host.fitness().isTrusted()) return new Verdict(null, "it has no sound replica");
-        Job job = jobs.get(volume.shard());
+        var place = new Place(volume.shard(), volume.location());
+        Job job = jobs.get(place);
         if (job == null || (job.verdict.isDone() && !job.asked.equals(asked))) {
-            jobs.put(volume.shard(), new Job(asked,
+            jobs.put(place, new Job(asked,
                     (asked.isCopy ? verify(volume) : compare(host, volume)).handle((sums, failure) -> failure == null
                             ? new Verdict(digestOf(sums), null)
                             : new Verdict(null, Destination.reasonOf(failure)))));
         } else if (job.verdict.isDone()) {
-            jobs.remove(volume.shard());
+            jobs.remove(place);
             return job.verdict.join();
         }
         return new Verdict(null, null);

@@ -51,14 +51,14 @@ final class SpareLocation {
     private final Loop loop;
     private final Volumes volumes;
     private final ReadBacks readBacks;
-    private final Path scratch;
+
     private final Map<Integer, Stock> stocks = new TreeMap<>();
 
-    SpareLocation(Loop loop, Volumes volumes, ReadBacks readBacks, Path scratch) {
+    SpareLocation(Loop loop, Volumes volumes, ReadBacks readBacks) {
         this.loop = loop;
         this.volumes = volumes;
         this.readBacks = readBacks;
-        this.scratch = scratch;
+
     }
 
     /** See {@link Volumes#tryOut}. */
@@ -74,7 +74,7 @@ final class SpareLocation {
     }
 
     /** Copies a volume there, and has another replica read it back. It does nothing if there is no location. */
-    CompletableFuture<?> keep(ShardHost host, Volume volume, @Nullable String location) {
+    CompletableFuture<?> keep(ShardHost host, Volume volume, @Nullable String location, Path scratch) {
         if (location == null) return Chore.DONE;
         return loop.offload(Loop.Workers.BACKGROUND, () -> {
             List<BadObject> faults = volumes.at(location, volume.shard()).copy(Name.of(volume),
@@ -86,7 +86,7 @@ final class SpareLocation {
     }
 
     /** Looks at what is there if that is due, or else copies one volume that is missing. It does not fail. */
-    CompletableFuture<?> tend(ShardHost host, List<Volume> all, @Nullable String location) {
+    CompletableFuture<?> tend(ShardHost host, List<Volume> all, @Nullable String location, Path scratch) {
         if (location == null || all.isEmpty()) return Chore.DONE;
         Stock stock = stockOf(host.number(), location);
         long began = loop.nanoTime();
@@ -95,7 +95,7 @@ final class SpareLocation {
         if (began - stock.retryNanos < 0 || (!looks && missing.isEmpty())) return Chore.DONE;
         CompletableFuture<?> work = looks
                 ? look(stock, all)
-                : keep(host, missing.get(stock.turn % missing.size()), location);
+                : keep(host, missing.get(stock.turn % missing.size()), location, scratch);
         return work.handle((_, failure) -> {
             stock.failure = failure == null ? null : Destination.reasonOf(failure);
             if (failure == null) return true;

@@ -16,7 +16,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.payledger.ledger.shard.state.Catalogue;
 import org.payledger.server.shipping.ArchiveChanges;
-import org.payledger.testkit.KnownIssue;
 import org.payledger.tools.chaos.history.Operation.ReadPage;
 import tools.jackson.databind.JsonNode;
 
@@ -127,7 +126,6 @@ final class SpareLocationTest {
     }
 
     @Test
-    @KnownIssue(symptom = "\\[the history in the new archive\\] Expecting actual not to be empty")
     void anEvictionIntoAnArchiveThatHangsDoesNotDelayTheRefill() {
         var soundPieces = new AtomicInteger(Integer.MAX_VALUE);
         BooleanSupplier hangs = () -> archive.store.namesWith(".piece").size() > soundPieces.get();
