@@ -73,8 +73,7 @@ public final class InitCommand implements Callable<Integer> {
                 describeReplicas(map));
         IntSummaryStatistics held = map.members().stream().mapToInt(node -> map.shardsOn(node.id()).size())
                 .filter(count -> count > 0).summaryStatistics();
-        if (held.getCount() < map.members().size())
-            out.printf("%d of the nodes hold them. The others take callers, and are spares.%n", held.getCount());
+        if (held.getCount() < map.members().size()) out.println(describeRoles(map, held.getCount()));
         if (held.getMax() > 1)
             out.printf("A node holds up to %d replicas, each of which can use a core.%n", held.getMax());
         if (map.regions() != null) {
@@ -91,6 +90,18 @@ public final class InitCommand implements Callable<Integer> {
         ZoneSpread.warning(map).ifPresent(out::println);
         if (map.archive() == null) out.println(ArchiveOptions.NO_ARCHIVE);
         out.flush();
+    }
+
+    private static String describeRoles(ClusterMap map, long holders) {
+        long gateways = map.gateways().stream().flatMap(List::stream).distinct()
+                .filter(node -> map.shardsOn(node).isEmpty()).count();
+        long idle = map.members().size() - holders - gateways;
+        String roles = "Of the nodes, " + holders + " hold replicas, and " + gateways + " more will take callers.";
+        return idle == 0
+                ? roles
+                : roles + " The other " + idle
+                        + " will be idle, except as spares. Leave them out, or use them by adding"
+                        + " shards: each has work for " + (map.replicas() + 1) + " nodes.";
     }
 
     static String describeReplicas(ClusterMap map) {

@@ -44,6 +44,19 @@ class InitCommandTest {
     }
 
     @ParameterizedTest
+    @CsvSource(delimiter = '|', value = {
+            "500|50|150 hold replicas, and 50 more will take callers. The other 300 will be idle",
+            "32|8|24 hold replicas, and 8 more will take callers.",
+            "12|1|8 more will take callers. The other 1 will be idle"})
+    void itSaysHowManyNodesWillBeIdle(int nodes, int shards, String sentence) {
+        String sites = IntStream.range(0, nodes).mapToObj(node -> "127.0.0.1:" + (7400 + 2 * node))
+                .collect(Collectors.joining(","));
+        String out = init(dir, "--shards " + shards + " " + sites).out();
+        assertThat(out).contains(sentence);
+        assertThat(out.contains("idle")).isEqualTo(sentence.contains("idle"));
+    }
+
+    @ParameterizedTest
     @CsvSource({"--rate 0,--rate must be", "--keys -1,--keys must be", "--rate 9223372036854775807,--rate must be",
             "--rate 100 --shards 2,not both"})
     void aDemandThatMakesNoSenseWritesNothing(String options, String message) {
