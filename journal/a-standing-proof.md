@@ -71,6 +71,6 @@ A rolling upgrade from 0.7.0 with 150,000 payments left all three replicas witho
 
 - A replica from 0.7.0, or one that was rebuilt from a backup or the archive, has no proof until one full check has ended in the background, and a restart begins that again. At 8 billion payments that takes days.
 - Three faults that the full check found before the first answer are now found behind it: a row that every replica wrote wrongly, a file that was rewritten in place with valid checksums, and a run that the store dropped from its list too soon.
-- The check of memory and the walk over the accounts grow with the accounts. So does the reopening of the store when an order is obeyed.
+- The check of memory and the walk over the accounts grow with the accounts. So did the reopening of the store when an order is obeyed, [until that was left out](a-quicker-forced-quorum.md).
 - With several shards, the mending also reads the others' results since the loss, which grows with the outage, and mends each sub-account. Neither was timed.
 - A merge now reads its output once, which for a large one is a third transfer from disk. The benchmark's files all fitted in the page cache.

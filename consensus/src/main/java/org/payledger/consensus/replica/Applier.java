@@ -45,14 +45,14 @@ final class Applier<A> {
     private boolean stalled;
 
     /** {@code wake} asks for another call of {@link #applySome}. */
-    Applier(Loop loop, Jobs jobs, RaftLog log, Log disk, StateMachine<A> machine, Runnable wake) {
+    Applier(Loop loop, Jobs jobs, RaftLog log, Log disk, StateMachine<A> machine, long applied, Runnable wake) {
         this.loop = loop;
         this.jobs = jobs;
         this.log = log;
         this.disk = disk;
         this.machine = machine;
         this.wake = wake;
-        applied = log.checkpoint().index();
+        this.applied = applied;
     }
 
     long applied() {

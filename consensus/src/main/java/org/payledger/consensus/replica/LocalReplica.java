@@ -335,7 +335,7 @@ final class LocalReplica<A> implements Replica<A> {
             if (chosen instanceof Plan.Mend) repair.forgetDamage();
             long now = clock.advance();
             boolean sure = opened.sure() && opening.generation() == site.witness().generation();
-            Run<A> begun = new Run<>(site, started, clock, opened.files(), sure, machine, repair.damage, board::show);
+            Run<A> begun = new Run<>(site, started, clock, opened, sure, machine, repair.damage, board::show);
             if (chosen instanceof Plan.Retry) begun.stallAtDamage();
             run = begun;
             lineage = begun.lineage;
@@ -425,9 +425,10 @@ final class LocalReplica<A> implements Replica<A> {
     }
 
     private void tendRun(Run<A> running, long now) {
-        Plan forcing = order.tend(running, now);
+        Plan.Force forcing = order.tend(running, now);
         if (forcing != null) {
-            restart(forcing, "an operator has given an order");
+            boolean resumes = !running.isStalled() && !repair.damage.isSuspected() && machine.mayResume();
+            restart(resumes ? forcing.resumingAt(running.applied()) : forcing, "an operator has given an order");
         } else {
             repair.tend(running, jobs, now);
             running.tick();
@@ -464,6 +465,7 @@ final class LocalReplica<A> implements Replica<A> {
         long ageMicros = clock.wallMicros() - lookedAtMicros;
         if (run != null && run == finder) {
             order.order(given, run.raft.log().last(), ageMicros, now);
+            if (!run.isStalled()) jobs.guard(machine::expectOrder);
         } else if (finder == null && repair.hasNoFiles() && given.unused()
                 && ageMicros <= DiskFreshnessMarker.MAX_AGE_MICROS) {
             open(new Plan.Begin(given));

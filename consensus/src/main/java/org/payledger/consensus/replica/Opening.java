@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.payledger.consensus.ForceOrder;
 import org.payledger.consensus.LogMark;
@@ -35,7 +36,12 @@ record Opening(Site site, long nonce, int generation, long nowMicros, long start
         /** The state machine has failed, and nobody could replace the files. */
         record Retry() implements Plan {}
 
-        record Force(long lineageId, Position lastKept, List<byte[]> entries) implements Plan {}
+        /** @param applied where the state machine is, if it need not be loaded again */
+        record Force(long lineageId, Position lastKept, List<byte[]> entries, OptionalLong applied) implements Plan {
+            Force resumingAt(long index) {
+                return new Force(lineageId, lastKept, entries, OptionalLong.of(index));
+            }
+        }
 
         /** The replica has no files, and an order to begin its group from nothing. */
         record Begin(ForceOrder order) implements Plan {}
@@ -61,8 +67,8 @@ record Opening(Site site, long nonce, int generation, long nowMicros, long start
         }
     }
 
-    /** Files whose checkpoint the state machine has loaded. */
-    record Opened(ReplicaFiles files, boolean sure, Origin origin, boolean hadOrders, Set<Bar> bars) {}
+    /** Files whose checkpoint the state machine has loaded, and whose log it has applied up to an index. */
+    record Opened(ReplicaFiles files, long applied, boolean sure, Origin origin, boolean hadOrders, Set<Bar> bars) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(Opening.class);
 
@@ -117,7 +123,8 @@ record Opening(Site site, long nonce, int generation, long nowMicros, long start
             boolean sure = files.consult(site, generation, nonce, nowMicros, startedAtMicros);
             Manifest checkpoint = files.checkpoint();
 
-            if (plan instanceof Plan.Force(long lineageId, Position lastKept, List<byte[]> entries)) {
+            OptionalLong applied = OptionalLong.empty();
+            if (plan instanceof Plan.Force(long lineageId, Position lastKept, List<byte[]> entries, OptionalLong at)) {
                 LOG.warn("Group {} goes on with this node alone, by an operator's order. Anything after {} is lost",
                         site.group(), lastKept);
                 directory.setAside(files.log().read(lastKept.index() + 1, files.last().index()));
@@ -129,14 +136,18 @@ record Opening(Site site, long nonce, int generation, long nowMicros, long start
                 site.witness().vouch(files.log(), generation, nowMicros);
                 sure = true;
                 directory.note(files.log().state().lineage());
+                applied = at.stream().filter(index -> index >= checkpoint.index() && index <= files.commit()).findAny();
             }
-            restore(machine, checkpoint, plan instanceof Plan.Retry);
+            if (applied.isPresent()) machine.resume(applied.getAsLong());
+            else
+                restore(machine, checkpoint, plan instanceof Plan.Retry);
             if (directory.orders().drop() || ordered) {
                 // Its peers may have gone on since then, and be down now.
                 LOG.error("Group {} declines to force a quorum: the order was given before it started", site.group());
                 directory.orders().answer(ForceOrder.VOID);
             }
-            return new Opened(files, sure, directory.origin().read(site.self()), directory.orders().hasIds(),
+            return new Opened(files, applied.orElse(checkpoint.index()), sure, directory.origin().read(site.self()),
+                    directory.orders().hasIds(),
                     Bar.in(directory));
         } catch (IOException | RuntimeException e) {
             files.close();

@@ -1,6 +1,7 @@
 package org.payledger.consensus.replica;
 
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +63,8 @@ final class OrderCheck {
     Plan.Force obey(Examination.Obey obey) {
         Tail.Examined examined = Objects.requireNonNull(begun).resultNow();
         examined.examination().obeying();
-        return new Plan.Force(Math.max(next.id(), obey.lineageId()), examined.ends().get(obey.kept()), obey.entries());
+        return new Plan.Force(Math.max(next.id(), obey.lineageId()), examined.ends().get(obey.kept()), obey.entries(),
+                OptionalLong.empty());
     }
 
     boolean mayBeCountedOn() {

@@ -59,7 +59,7 @@ final class Run<A> {
     private boolean flushDeferred;
     private boolean caughtUp;
 
-    Run(Site site, Jobs jobs, ReplicaClock clock, ReplicaFiles files, boolean sure, StateMachine<A> machine,
+    Run(Site site, Jobs jobs, ReplicaClock clock, Opening.Opened opened, boolean sure, StateMachine<A> machine,
             Damage damage, Consumer<ReplicaStatus> publish) {
         this.site = site;
         this.jobs = jobs;
@@ -67,6 +67,7 @@ final class Run<A> {
         this.publish = publish;
         this.damage = damage;
         loop = site.loop();
+        ReplicaFiles files = opened.files();
         Log disk = files.log();
         lineage = disk.state().lineage();
         origin = clock.advance();
@@ -76,7 +77,7 @@ final class Run<A> {
                 site.roster().replicas() > 1, loop.random(),
                 site.network()::isDown, site.roster()::clusterVersion), disk.state(), log, sure);
         writer = new LogWriter(site, jobs, raft, disk);
-        applier = new Applier<>(loop, jobs, log, disk, machine, this::deferWork);
+        applier = new Applier<>(loop, jobs, log, disk, machine, opened.applied(), this::deferWork);
         reader = new LogReader(loop, jobs, log, disk, applier, lineage, damage);
         tail = new Tail(jobs, log, disk, applier, machine);
         reads = new Reads(loop);
@@ -104,6 +105,10 @@ final class Run<A> {
     /** Whether it holds a forced history that no claim ranks. That gives way only to one which has a leader. */
     boolean holdsUnclaimedHistory() {
         return raft.log().last().index() > 0 && Lookout.isUnclaimed(site, lineage);
+    }
+
+    long applied() {
+        return applier.applied();
     }
 
     boolean isStalled() {

@@ -1,7 +1,9 @@
 package org.payledger.server.node;
 
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.payledger.consensus.ReplicaStatus;
@@ -28,7 +30,10 @@ final class Maintenance implements AutoCloseable {
     private final Maps maps;
     private final FailedCharges charges;
     private final Map<Integer, Janitor> janitors = new HashMap<>();
+    /** How often each shard had been forced when its janitor last ran. */
+    private final Map<Integer, Integer> forcedWhenSwept = new HashMap<>();
     private final Chore sweeping;
+    private final Chore hastening;
     private final Chore checkpointing;
     private final Chore timekeeping;
 
@@ -39,6 +44,7 @@ final class Maintenance implements AutoCloseable {
         this.hosts = hosts;
         this.gateway = gateway;
         sweeping = Chore.of(loop, "run the janitors", JANITOR_PERIOD, this::sweep);
+        hastening = Chore.of(loop, "begin mendings", STOPWATCH_PERIOD, this::sweepNewlyForced);
         timekeeping = new Chore(loop, "save the stopwatches", STOPWATCH_PERIOD, hosts::keepSightings);
         checkpointing = new Chore(loop, "take a checkpoint", CHECKPOINT_PERIOD,
                 () -> checkpoint().exceptionally(_ -> null));
@@ -54,6 +60,7 @@ final class Maintenance implements AutoCloseable {
     @Override
     public void close() {
         sweeping.close();
+        hastening.close();
         checkpointing.close();
         timekeeping.close();
     }
@@ -72,9 +79,20 @@ final class Maintenance implements AutoCloseable {
 
     private void sweep() {
         followLastingJump();
+        sweep(hosts.all());
+    }
+
+    /** Payments wait for a mending, so it does not wait for the next second. */
+    private void sweepNewlyForced() {
+        List<ShardHost> forced = hosts.all().stream().filter(host -> host.leads() && host.isUnsound()
+                && host.replica().status().forcedQuorums() > forcedWhenSwept.getOrDefault(host.number(), 0)).toList();
+        if (!forced.isEmpty()) sweep(forced);
+    }
+
+    private void sweep(Collection<ShardHost> some) {
         // A shard that has yet to be given slots has nothing to tend, and no time until another shard's reaches it.
         int inUse = maps.current().slotsAfterMove().shards();
-        for (ShardHost host : hosts.all()) {
+        for (ShardHost host : some) {
             ReplicaStatus status = host.replica().status();
             // If it is forced all the same, every other shard's mending waits for its own.
             boolean needsTending = host.number() < inUse || status.forcedQuorums() > 0;
@@ -84,6 +102,7 @@ final class Maintenance implements AutoCloseable {
                 janitor.noteForcedQuorums(status.forcedQuorums());
                 janitor.noteSoundUntil(host.soundMicros());
                 if (host.isUnsound()) janitor.noteUnsound();
+                forcedWhenSwept.put(host.number(), status.forcedQuorums());
                 janitor.run();
             }
         }

@@ -131,6 +131,26 @@ final class SoleSourceTest extends DivergenceScript {
     }
 
     @Test
+    void aForcedSurvivorKeepsTheRowsThatItHasLoaded() {
+        var loaded = host(leader).locally((_, store) -> store.integrity());
+        forceWithoutACheckpoint();
+        assertThat(balanceOfBob()).isEqualTo(500);
+        var present = host(leader).locally((_, store) -> store.integrity());
+        cluster.demand("the store", present::isDone);
+        assertThat(present.join()).isSameAs(loaded.join());
+    }
+
+    @Test
+    void aForcedSurvivorLoadsItsRowsAgainIfOneIsWrongInMemory() {
+        cluster.demand("a checkpoint", host(leader).replica().checkpoint()::isDone);
+        alterBob(row -> withHome(row, home -> new Home(home.created(), 500, 1_000, Exact.ZERO, Exact.ZERO)));
+        forceWithoutACheckpoint();
+        assertThat(host(leader).isProved()).isTrue();
+        assertThatCode(() -> call(payment("too much", "bob", 501))).hasMessageContaining("insufficient_funds");
+        assertThat(balanceOfBob()).isEqualTo(500);
+    }
+
+    @Test
     void aSecondSpellAsSoleSourceChecksTheMemoryAgain() {
         int third = (leader + 2) % 3;
         copyFromTheLeader((leader + 1) % 3);
@@ -301,6 +321,10 @@ final class SoleSourceTest extends DivergenceScript {
 
     private void force() {
         cluster.demand("a checkpoint", host(leader).replica().checkpoint()::isDone);
+        forceWithoutACheckpoint();
+    }
+
+    private void forceWithoutACheckpoint() {
         List<Integer> gone = List.of((leader + 1) % 3, (leader + 2) % 3);
         gone.forEach(id -> cluster.machine(id).kill());
         cluster.lostWrites = true;

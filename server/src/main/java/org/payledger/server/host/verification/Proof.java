@@ -43,6 +43,9 @@ public final class Proof implements ReplyVerifier.Fallback, FullCheck.Owner {
         }
     }
 
+    /** A check of a store's memory that no answer waits for yet. */
+    private record EarlyCheck(Integrity of, long beganNanos, CompletableFuture<Boolean> ended) {}
+
     /** Who has stood beside the replica for its latest answer. */
     private enum Company {
         CONFIRMS, ANOTHER_RELEASE, NONE
@@ -68,6 +71,7 @@ public final class Proof implements ReplyVerifier.Fallback, FullCheck.Owner {
     /** The store's after the last entry, and whether it was proved then. */
     private @Nullable Integrity seen;
     private boolean wasProved;
+    private @Nullable EarlyCheck early;
 
     /** @param isContested whether the audit has a finding, or another replica has lately had other digests or answers */
     public Proof(int shard, Loop loop, ShardState state, Replica<?> replica, Checks checks,
@@ -151,6 +155,22 @@ public final class Proof implements ReplyVerifier.Fallback, FullCheck.Owner {
         Wait wait = latest;
         if (wait != null && wait.isOverBefore(integrity.faults())) latest = null;
         if (!isConfirmed() || replica.status().members().size() == 1) await();
+    }
+
+    /** Checks the memory while an order to force the quorum is weighed, so that the first answer need not wait for that. */
+    public void checkMemoryEarly() {
+        if (freshEarlyCheck() != null) return;
+        Integrity integrity = state.integrity();
+        early = new EarlyCheck(integrity, loop.nanoTime(),
+                state.checkMemory(Loop.Workers.URGENT).whenComplete((_, failure) -> {
+                    if (failure != null) integrity.doubt();
+                }));
+    }
+
+    private @Nullable CompletableFuture<Boolean> freshEarlyCheck() {
+        EarlyCheck last = early;
+        return last != null && last.of.equals(state.integrity())
+                && loop.nanoTime() - last.beganNanos < MEMORY_FRESH_NANOS ? last.ended : null;
     }
 
     /** Says that the replica has begun to lead as the only voter, after a forced quorum. */
@@ -269,7 +289,9 @@ public final class Proof implements ReplyVerifier.Fallback, FullCheck.Owner {
 
         private void checkMemory() {
             Integrity integrity = state.integrity();
-            state.checkMemory(isAwaited() ? Loop.Workers.URGENT : Loop.Workers.BACKGROUND)
+            CompletableFuture<Boolean> begun = freshEarlyCheck();
+            early = null;
+            (begun != null ? begun : state.checkMemory(isAwaited() ? Loop.Workers.URGENT : Loop.Workers.BACKGROUND))
                     .whenComplete((ended, failure) -> {
                         if (failure != null) integrity.doubt();
                         if (failure != null || ended) replica.readLocal(() -> decide(integrity), this::step);
