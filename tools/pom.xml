@@ -38,7 +38,57 @@
     </dependency>
   </dependencies>
 
+  <properties>
+    <!-- -Pimage pushes the image under this name. With -Dimage.goal=buildTar, it writes target/jib-image.tar instead. -->
+    <image>payledger:${project.version}</image>
+    <image.base>eclipse-temurin:25-jre</image.base>
+    <image.goal>build</image.goal>
+  </properties>
+
   <build>
+    <pluginManagement>
+      <plugins>
+        <plugin>
+          <artifactId>maven-resources-plugin</artifactId>
+          <executions>
+            <execution>
+              <id>launcher</id>
+              <goals><goal>copy-resources</goal></goals>
+              <configuration>
+                <outputDirectory>${project.build.directory}/image/opt/payledger/bin</outputDirectory>
+                <resources>
+                  <resource><directory>..</directory><includes><include>payledger</include></includes></resource>
+                </resources>
+              </configuration>
+            </execution>
+          </executions>
+        </plugin>
+        <plugin>
+          <groupId>com.google.cloud.tools</groupId>
+          <artifactId>jib-maven-plugin</artifactId>
+          <version>3.5.2</version>
+          <configuration>
+            <from><image>${image.base}</image></from>
+            <to><image>${image}</image></to>
+            <containerizingMode>packaged</containerizingMode>
+            <container>
+              <appRoot>/opt/payledger</appRoot>
+              <mainClass>org.payledger.tools.Main</mainClass>
+              <entrypoint><arg>/opt/payledger/bin/payledger</arg></entrypoint>
+              <args><arg>node</arg><arg>--dir</arg><arg>/var/lib/payledger</arg></args>
+              <user>7400:7400</user>
+              <environment><PATH>/opt/payledger/bin:/opt/java/openjdk/bin:/usr/local/bin:/usr/bin:/bin</PATH></environment>
+              <!-- A node's archive of classes tells jars apart by their size and time, so the time must not be fixed. -->
+              <filesModificationTime>${maven.build.timestamp}</filesModificationTime>
+            </container>
+            <extraDirectories>
+              <paths><path>${project.build.directory}/image</path></paths>
+              <permissions><permission><file>/opt/payledger/bin/payledger</file><mode>755</mode></permission></permissions>
+            </extraDirectories>
+          </configuration>
+        </plugin>
+      </plugins>
+    </pluginManagement>
     <plugins>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
@@ -77,6 +127,56 @@
   </build>
 
   <profiles>
+    <profile>
+      <id>image</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-resources-plugin</artifactId>
+            <executions><execution><id>launcher</id><phase>process-resources</phase></execution></executions>
+          </plugin>
+          <plugin>
+            <groupId>com.google.cloud.tools</groupId>
+            <artifactId>jib-maven-plugin</artifactId>
+            <executions><execution><phase>package</phase><goals><goal>${image.goal}</goal></goals></execution></executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+    <!-- For KubernetesTest: the image's own layers, on no base, so that no registry is needed. -->
+    <profile>
+      <id>test-image</id>
+      <activation><property><name>!skipTests</name></property></activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-resources-plugin</artifactId>
+            <executions><execution><id>launcher</id><phase>process-resources</phase></execution></executions>
+          </plugin>
+          <plugin>
+            <artifactId>maven-jar-plugin</artifactId>
+            <executions>
+              <execution><id>default-jar</id><phase>generate-test-resources</phase></execution>
+            </executions>
+          </plugin>
+          <plugin>
+            <groupId>com.google.cloud.tools</groupId>
+            <artifactId>jib-maven-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>test-image</id>
+                <phase>process-test-classes</phase>
+                <goals><goal>buildTar</goal></goals>
+                <configuration>
+                  <from><image>scratch</image></from>
+                  <outputPaths><tar>${project.build.directory}/test-image.tar</tar></outputPaths>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- For GeneratedClientsTest: the generator, and what its Java client needs. The launcher's build fetches none of it. -->
     <profile>
       <id>generated-clients</id>

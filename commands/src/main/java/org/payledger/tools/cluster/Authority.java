@@ -17,6 +17,7 @@ import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.stream.Stream;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -77,7 +78,7 @@ final class Authority {
     }
 
     /** Makes a certificate with which a host can both accept and open connections. */
-    static Identity issue(Path certificateFile, Path keyFile, String host) throws IOException {
+    static Identity issue(Path certificateFile, Path keyFile, String... hosts) throws IOException {
         try {
             PrivateKey signer = new JcaPEMKeyConverter().getPrivateKey(readKey(keyFile));
             // The file has several while the authority is being changed.
@@ -86,7 +87,6 @@ final class Authority {
                             .orElseThrow(() -> new IOException(keyFile + " is the key of no authority in "
                                     + certificateFile + ": give --certificates")));
             KeyPair keys = newKeys();
-            boolean numeric = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
             var certificate = draft(authority.getSubject(), new X500Name("CN=payledger node"), keys.getPublic())
                     .addExtension(Extension.authorityKeyIdentifier, false,
                             new JcaX509ExtensionUtils()
@@ -96,12 +96,16 @@ final class Authority {
                             new ExtendedKeyUsage(
                                     new KeyPurposeId[]{KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth}))
                     .addExtension(Extension.subjectAlternativeName, false,
-                            new GeneralNames(
-                                    new GeneralName(numeric ? GeneralName.iPAddress : GeneralName.dNSName, host)));
+                            new GeneralNames(Stream.of(hosts).map(Authority::nameOf).toArray(GeneralName[]::new)));
             return sign(certificate, signer, keys);
         } catch (GeneralSecurityException | OperatorCreationException e) {
-            throw new IOException("cannot make a certificate for " + host + ": " + e.getMessage(), e);
+            throw new IOException("cannot make a certificate for " + hosts[0] + ": " + e.getMessage(), e);
         }
+    }
+
+    private static GeneralName nameOf(String host) {
+        boolean numeric = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
+        return new GeneralName(numeric ? GeneralName.iPAddress : GeneralName.dNSName, host);
     }
 
     private static X509v3CertificateBuilder draft(X500Name issuer, X500Name subject, PublicKey key)

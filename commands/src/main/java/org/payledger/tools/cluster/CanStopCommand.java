@@ -1,16 +1,21 @@
 package org.payledger.tools.cluster;
 
+import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.payledger.client.Json;
 import org.payledger.client.LedgerClient;
 import org.payledger.server.cluster.ClusterStatus;
 import org.payledger.server.cluster.StopCheck;
+import org.payledger.server.config.NodeDirectory;
 import org.payledger.tools.cli.ClusterOptions;
 import org.payledger.tools.cli.CommandFailure;
 import org.payledger.tools.cli.Output;
@@ -37,11 +42,17 @@ final class CanStopCommand implements Callable<Integer> {
     @Option(names = "--zone", paramLabel = "Z", description = "All the nodes of a zone.")
     private String zone = "";
 
+    @Option(names = "--node-dir", paramLabel = "DIR", description = "Also the node that runs from this directory.")
+    private @Nullable Path nodeDirectory;
+
     @Option(names = "--wait", description = "Wait until they can.")
     private boolean waits;
 
     @Override
-    public Integer call() throws InterruptedException {
+    public Integer call() throws IOException, InterruptedException {
+        if (nodeDirectory != null)
+            nodes = Stream.concat(nodes.stream(), Stream.of(new NodeDirectory(nodeDirectory).readConfig().node()))
+                    .toList();
         LedgerClient client = cluster.client();
         StopCheck check = ask(client);
         for (List<String> said = List.of(); waits && !check.safe(); check = ask(client)) {

@@ -43,7 +43,8 @@ import picocli.CommandLine.Spec;
 import tools.jackson.databind.JsonNode;
 
 /** {@code payledger cluster}. The cluster carries each change out by itself, so a waiting command may be interrupted. */
-@Command(name = "cluster", subcommands = CanStopCommand.class, description = "Add, drain and replace nodes, add shards, list regions, set the archive, and finalize upgrades.")
+@Command(name = "cluster", subcommands = {CanStopCommand.class,
+        KubernetesCommand.class}, description = "Add, drain and replace nodes, add shards, list regions, set the archive, and finalize upgrades.")
 public final class ClusterCommand {
     private static final long POLL_MILLIS = 250;
     private static final int POLLS_PER_LINE = 20;

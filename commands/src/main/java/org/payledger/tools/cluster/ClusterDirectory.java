@@ -189,7 +189,12 @@ public record ClusterDirectory(Path root) {
         if (certificates != null) return Authority.Identity.in(certificates, host);
         if (!canSign())
             throw new CommandFailure(authorityKey() + " is missing: give --certificates");
-        return Authority.issue(root.resolve(AUTHORITY), authorityKey(), host);
+        return issue(host);
+    }
+
+    /** Signs one certificate for all of some hosts. */
+    Authority.Identity issue(String... hosts) throws IOException {
+        return Authority.issue(root.resolve(AUTHORITY), authorityKey(), hosts);
     }
 
     /** Writes the directory of a node that has just been added to the map. It holds no data. */

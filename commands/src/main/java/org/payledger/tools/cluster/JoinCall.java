@@ -5,17 +5,23 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.payledger.server.auth.Secrets;
 import org.payledger.server.cluster.JoinRoutes.Welcome;
 import org.payledger.server.config.ConfigFiles;
+import org.payledger.server.config.NodeDirectory;
+import org.payledger.server.host.log.ClusterVersions;
 import org.payledger.server.http.Problem;
+import org.payledger.storage.files.Disk;
 import org.payledger.tools.cli.CommandFailure;
 import org.payledger.tools.cli.HttpClients;
 import org.payledger.tools.cli.Output;
@@ -28,7 +34,16 @@ record JoinCall(HttpClient http, List<URI> urls, Consumer<String> say) {
     private static final Duration PAUSE = Duration.ofSeconds(1);
 
     /** It goes on until a node admits or refuses it, or has had two minutes to. */
-    Welcome send(Object application) throws InterruptedException {
+    Welcome apply(NodeDirectory directory, String token, Site site, boolean tls, boolean takesReplicas)
+            throws IOException, InterruptedException {
+        if (Files.notExists(directory.joinAttempt()))
+            ConfigFiles.writePrivately(directory.joinAttempt(), Secrets.newSecret());
+        return send(Map.of("token", token, "attempt", Disk.readText(directory.joinAttempt()), "url", site.url(tls),
+                "peer", site.peer().toString(), "zone", site.zone(), "takes_replicas", takesReplicas, "oldest_version",
+                ClusterVersions.THIS_RELEASE.oldest(), "newest_version", ClusterVersions.THIS_RELEASE.newest()));
+    }
+
+    private Welcome send(Object application) throws InterruptedException {
         byte[] body = ConfigFiles.MAPPER.writeValueAsBytes(application);
         Queue<URI> left = new ArrayDeque<>(urls);
         for (long start = System.nanoTime(); System.nanoTime() - start < PATIENCE.toNanos(); Thread.sleep(PAUSE)) {

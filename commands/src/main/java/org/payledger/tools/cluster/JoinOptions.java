@@ -7,16 +7,13 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.payledger.server.auth.Secrets;
 import org.payledger.server.cluster.Absentees;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.JoinRoutes.Welcome;
 import org.payledger.server.config.ConfigFiles;
 import org.payledger.server.config.NodeDirectory;
-import org.payledger.server.host.log.ClusterVersions;
 import org.payledger.server.objects.Location;
 import org.payledger.storage.files.Disk;
 import org.payledger.tools.cli.CommandFailure;
@@ -48,11 +45,8 @@ final class JoinOptions {
     @Option(names = "--certificates", paramLabel = "DIR", description = "Use your own HOST.pem and HOST.key, in place of the token's.")
     private @Nullable Path certificates;
 
-    @Option(names = "--join-only", description = "Write the directory, and do not run the node.")
-    boolean only;
-
     /** Does nothing if the directory holds a node. If it is cut off at any point, a repeat ends as the same node. */
-    void join(NodeDirectory directory, Consumer<String> say) throws IOException, InterruptedException {
+    void join(NodeDirectory directory, boolean only, Consumer<String> say) throws IOException, InterruptedException {
         if (Files.exists(directory.config())) {
             if (only) say.accept(directory.root() + " holds node " + directory.readConfig().node() + " already.");
             return;
@@ -81,17 +75,11 @@ final class JoinOptions {
 
     private Welcome apply(NodeDirectory directory, TokenFile token, Site site, boolean tls, Consumer<String> say)
             throws IOException, InterruptedException {
-        if (Files.notExists(directory.joinAttempt()))
-            ConfigFiles.writePrivately(directory.joinAttempt(), Secrets.newSecret());
         Path authority = directory.root().resolve(NodeFiles.AUTHORITY);
         String trusted = token.authority();
         if (trusted != null) ConfigFiles.writePrivately(authority, trusted);
-        var application = Map.of("token", token.token(), "attempt", Disk.readText(directory.joinAttempt()), "url",
-                site.url(tls), "peer", site.peer().toString(), "zone", site.zone(), "takes_replicas", !noReplicas,
-                "oldest_version", ClusterVersions.THIS_RELEASE.oldest(), "newest_version",
-                ClusterVersions.THIS_RELEASE.newest());
         try (var http = HttpClients.direct(trusted == null ? null : authority)) {
-            return new JoinCall(http, urls, say).send(application);
+            return new JoinCall(http, urls, say).apply(directory, token.token(), site, tls, !noReplicas);
         }
     }
 

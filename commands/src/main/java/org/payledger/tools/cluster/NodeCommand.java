@@ -6,9 +6,11 @@ import java.net.BindException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.payledger.net.Address;
 import org.payledger.runtime.LowPriority;
 import org.payledger.server.cluster.HeapRoom;
 import org.payledger.server.cluster.Maps;
@@ -42,6 +44,15 @@ public final class NodeCommand implements Callable<Integer> {
     @ArgGroup(exclusive = false)
     private @Nullable JoinOptions joining;
 
+    @ArgGroup(exclusive = false)
+    private @Nullable PodOptions pod;
+
+    @Option(names = "--join-only", description = "With --join or --pod: write the directory, and do not run the node.")
+    private boolean joinsOnly;
+
+    @Option(names = "--live", paramLabel = "HOST:PORT", description = "Answer GET /live there from the start, in plain HTTP, for a liveness probe.")
+    private @Nullable String live;
+
     @Spec
     private CommandSpec spec;
 
@@ -56,17 +67,21 @@ public final class NodeCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         if (dir == null && joining == null) throw new ParameterException(spec.commandLine(), "Give --dir or --join");
+        if (joining != null && pod != null)
+            throw new ParameterException(spec.commandLine(), "Give --join or --pod, not both");
+        if (joinsOnly && joining == null && pod == null)
+            throw new ParameterException(spec.commandLine(), "--join-only needs --join or --pod");
+        if (live != null) LivenessProbe.start(liveAddress(live), this::turns);
         return run(new NodeDirectory(dir == null ? Path.of(JoinOptions.DEFAULT_DIRECTORY) : dir));
     }
 
     /** Runs the node until it ends, and returns the exit code. */
     public int run(NodeDirectory directory) throws IOException, InterruptedException {
         if (!child) TemporaryCluster.around(directory).refuseIfLeftOver();
-        if (joining != null) {
-            joining.join(directory, spec.commandLine().getOut()::println);
-            if (joining.only) return 0;
-        }
-        System.setProperty("logback.configurationFile", "logback-node.xml");
+        if (!joinsOnly) System.setProperty("logback.configurationFile", "logback-node.xml");
+        if (joining != null) joining.join(directory, joinsOnly, spec.commandLine().getOut()::println);
+        if (pod != null) pod.prepare(directory, spec.commandLine().getOut()::println);
+        if (joinsOnly) return 0;
         Thread.setDefaultUncaughtExceptionHandler(
                 (thread, failure) -> LoggerFactory.getLogger(Server.class).error("Thread {} failed", thread.getName(),
                         failure));
@@ -98,6 +113,20 @@ public final class NodeCommand implements Callable<Integer> {
         LoggerFactory.getLogger(Server.class).info(STOPS + "the process that started it has ended");
         orphaned = true;
         return AS_IF_BY_SIGTERM;
+    }
+
+    private Address liveAddress(String text) {
+        try {
+            return Address.parse(text);
+        } catch (IllegalArgumentException e) {
+            throw new ParameterException(spec.commandLine(), "--live: " + e.getMessage());
+        }
+    }
+
+    /** A node that is still starting waits for its disk or its peers, which no restart would hasten. */
+    private CompletableFuture<?> turns() {
+        Server node = running;
+        return node == null ? CompletableFuture.completedFuture(true) : node.turns();
     }
 
     /** A running node outlasts a disk that is full or failing, and so does one that starts. */

@@ -88,6 +88,7 @@ public final class Server implements AutoCloseable {
     private final NodeDirectory directory;
     private final NodeConfig config;
     private final Tuning tuning;
+    private final NettyLoops loops;
     private final Node node;
     private final ClockAlarms clockAlarms;
     private final Credentials credentials;
@@ -127,13 +128,13 @@ public final class Server implements AutoCloseable {
         new ProcessorMetrics().bindTo(registry);
         new DiskSpaceMetrics(directory.data().toFile()).bindTo(registry);
 
-        var loops = keep(new NettyLoops(tuning.loopCount(), tuning.perPacket()));
+        loops = keep(new NettyLoops(tuning.loopCount(), tuning.perPacket()));
         Loop first = loops.loops().first();
         var sockets = new NettySockets(config.node(), config.peerSecret().getBytes(UTF_8), null,
                 new PeerDirectory(() -> maps.current().members(), requireNonNullElse(config.peerOverrides(), Map.of())),
                 loops);
         credentials.giveTo(sockets);
-        Node.Environment environment = connect(loops, maps, sockets);
+        Node.Environment environment = connect(maps, sockets);
         if (maps.unsupported().isDone()) throw new IOException(maps.unsupported().join());
         node = CompletableFuture.supplyAsync(() -> new Node(environment), first).join();
         started.push(() -> await(node.close(), CLOSE_MILLIS));
@@ -192,6 +193,13 @@ public final class Server implements AutoCloseable {
         return node.cluster().maps().unsupported();
     }
 
+    /** Completes once each loop has had a turn. It never does if one is stuck. */
+    public CompletableFuture<?> turns() {
+        return CompletableFuture
+                .allOf(loops.loops().all().stream().map(loop -> CompletableFuture.runAsync(() -> {}, loop))
+                        .toArray(CompletableFuture<?>[]::new));
+    }
+
     /** Hands leadership over, answers the requests that have arrived, and stops. */
     @Override
     public void close() {
@@ -210,7 +218,7 @@ public final class Server implements AutoCloseable {
     }
 
     /** Listens for peers, and gathers all else that the node needs of this machine. */
-    private Node.Environment connect(NettyLoops loops, Maps maps, NettySockets sockets) throws IOException {
+    private Node.Environment connect(Maps maps, NettySockets sockets) throws IOException {
         var chart = new MapChart(maps);
         var network = new Mesh(config.node(), sockets.process(), loops.loops(), sockets, () -> chart.layout().grid(),
                 tuning.perPacket());

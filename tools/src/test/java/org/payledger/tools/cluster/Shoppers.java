@@ -14,7 +14,7 @@ import org.payledger.client.model.NewPayment;
 import org.payledger.client.model.Payment;
 
 /** Customers who keep paying one merchant while a test disturbs the cluster, and then check what became of it. */
-final class Shoppers {
+public final class Shoppers {
     private static final int CUSTOMERS = 40;
     private static final long OPENING = 1_000_000_000;
     private static final long AMOUNT = 100;
@@ -24,7 +24,7 @@ final class Shoppers {
     private final CompletableFuture<Void> paying;
     private volatile boolean stopped;
 
-    Shoppers(LedgerClient client) {
+    public Shoppers(LedgerClient client) {
         client.createAccount(NewAccount.merchant("shop", "USD")).join().orThrow();
         IntStream.range(0, CUSTOMERS).mapToObj(i -> client.createAccount(NewAccount.customer("c" + i, "USD", OPENING)))
                 .toList()
@@ -41,19 +41,19 @@ final class Shoppers {
     }
 
     /** Returns once payments that began after this call have been acknowledged. */
-    void awaitProgress() throws InterruptedException {
+    public void awaitProgress() throws InterruptedException {
         for (int enough = paid.size() + 2 * CUSTOMERS; paid.size() < enough; Thread.sleep(10)) {
             if (paying.isDone()) paying.join();
         }
     }
 
-    void stop() {
+    public void stop() {
         stopped = true;
         paying.join();
     }
 
     /** Every acknowledged payment replays as itself, and the balances hold each exactly once. */
-    void verify(LedgerClient client) {
+    public void verify(LedgerClient client) {
         var replays = IntStream.range(0, paid.size()).mapToObj(number -> pay(client, number)).toList();
         for (int number = 0; number < paid.size(); number++) {
             assertThat(replays.get(number).join()).isEqualTo(new Outcome.Applied<>(paid.get(number), true));

@@ -1,0 +1,4 @@
+{{- define "payledger.labels" -}}
+app.kubernetes.io/name: payledger
+app.kubernetes.io/instance: {{ .Values.name | quote }}
+{{- end }}

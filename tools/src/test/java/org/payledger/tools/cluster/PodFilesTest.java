@@ -1,0 +1,90 @@
+package org.payledger.tools.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.payledger.server.config.ConfigFiles;
+import org.payledger.server.config.NodeDirectory;
+import org.payledger.storage.files.Disk;
+import org.payledger.tools.cluster.TestCluster.Run;
+
+/** What {@code cluster kubernetes} writes, and what a first pod makes of it. Nothing is called. */
+class PodFilesTest {
+    private static final String PODS = "n-a-0.n.s.svc@a,n-b-0.n.s.svc@b,n-c-0.n.s.svc@c";
+
+    @TempDir
+    Path dir;
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            n-a-0.n.s.svc@a,n-b-0.n.s.svc@b,n-b-1.n.s.svc@c      | --tls    | a pod is at NAME-ZONE-N
+            n-a-0.n.s.svc@a,n-b-0.n.s.svc@b,n-c-0.n.other.svc@c  | --tls    | the same name, namespace and port
+            n-a-0.n.s.svc@a,n-b-0.n.s.svc@b,n-c-0.n.s.svc@c      | --no-tls | needs TLS
+            """)
+    void aClusterThatTheChartCannotRunIsLeftAsItIs(String sites, String tls, String refusal) {
+        init(sites, tls);
+        assertThat(export().err()).contains(refusal);
+        assertThat(dir.resolve("prod/node-0/data")).isNotEmptyDirectory();
+    }
+
+    @Test
+    void aSecondRunKeepsTheFoundingAndItsTime() throws IOException {
+        init(PODS, "--tls");
+        assertThat(export().out()).contains("helm install n deploy/helm -n s");
+        String founding = Files.readString(dir.resolve("prod/secrets/founding.json"));
+        assertThat(dir.resolve("prod/node-0/data")).doesNotExist();
+        assertThat(export().out()).doesNotContain("helm install");
+        assertThat(dir.resolve("prod/secrets/founding.json")).hasContent(founding);
+    }
+
+    @Test
+    void aPodThatIsCutOffAsItFoundsEndsAsTheSameNode() throws IOException {
+        mountSecrets();
+        var node = new NodeDirectory(dir.resolve("volume"));
+        Files.createDirectories(node.root().resolve("data.new/half"));
+        assertThat(prepare().out()).contains("Founds the cluster as node 1.");
+        assertThat(node.shardsHeld()).isNotEmpty();
+
+        Files.move(node.config(), node.root().resolve("node.json.new"));
+        assertThat(prepare()).isEqualTo(new Run(0, "", ""));
+        assertThat(node.readConfig().node()).isEqualTo(1);
+
+        Files.delete(node.config());
+        assertThat(prepare().err()).contains("has no node.json beside it");
+        assertThat(node.shardsHeld()).isNotEmpty();
+    }
+
+    private void mountSecrets() throws IOException {
+        init(PODS, "--tls");
+        export();
+        Path mounted = Files.createDirectory(dir.resolve("mounted"));
+        for (Path secret : Disk.list(dir.resolve("prod/secrets"))) {
+            for (var file : ConfigFiles.MAPPER.readTree(secret).path("data").properties())
+                Files.write(mounted.resolve(file.getKey()), file.getValue().binaryValue());
+        }
+        Files.writeString(mounted.resolve("settings.json"), "{}");
+        Files.writeString(mounted.resolve("pods.json"),
+                "{\"found_until\": \"" + Instant.now().plusSeconds(3600) + "\", \"keep_number\": []}");
+    }
+
+    private Run prepare() {
+        return TestCluster.command("node", "--dir=" + dir.resolve("volume"), "--pod=n-b-0.n.s.svc@b", "--join-only",
+                "--settings=" + dir.resolve("mounted"), "--secrets=" + dir.resolve("mounted"));
+    }
+
+    private void init(String sites, String tls) {
+        assertThat(TestCluster.command("init", "--dir=" + dir.resolve("prod"), "--archive=none", tls, sites).err())
+                .isEmpty();
+    }
+
+    private Run export() {
+        return TestCluster.command("cluster", "kubernetes", "--dir=" + dir.resolve("prod"));
+    }
+}
