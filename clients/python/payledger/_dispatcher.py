@@ -21,7 +21,7 @@ _CALLS_IN_RUN = 32
 _MOST_NODES_IN_USE = 8
 # The gateways are used from this many calls a second for each, unless this many are unanswered for each.
 _RATE_FOR_GATEWAY = 500
-_LOAD_FOR_GATEWAY = 768
+_LOAD_FOR_GATEWAY = 2048
 _STEADY_SECONDS = 5
 _MOST_REJECTIONS = 3
 _FIRST_BACKOFF_SECONDS = 0.02

@@ -13,7 +13,7 @@ const MOST_LINE_BYTES = 127 * 1024;
 const MOST_NODES_IN_USE = 8;
 /** The gateways are used from this many calls a second for each, unless this many are unanswered for each. */
 const RATE_FOR_GATEWAY = 500;
-const LOAD_FOR_GATEWAY = 768;
+const LOAD_FOR_GATEWAY = 2048;
 const STEADY_MS = 5000;
 const MOST_REJECTIONS = 3;
 /** The drawback of each step of a node's distance. */

@@ -49,8 +49,8 @@ final class Streams {
     private static final int RATE_FOR_GATEWAY = 500;
     /** A client uses all gateways, or at least this many, so that no few of them get the calls of several. */
     private static final int FEWEST_GATEWAYS = 8;
-    /** Unanswered calls for each gateway beyond which they have fallen behind. */
-    private static final int LOAD_FOR_GATEWAY = 768;
+    /** Unanswered calls for each gateway beyond which they have fallen behind. Using all nodes doubles the waits, and that alone must not reach it. */
+    private static final int LOAD_FOR_GATEWAY = 2_048;
     /** How long a client goes on using the gateways, or all nodes, after the reason has passed. */
     private static final long STEADY_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final int TICKS_IN_RATE = 16;

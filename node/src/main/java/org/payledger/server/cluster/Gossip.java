@@ -345,12 +345,15 @@ public final class Gossip {
         return isAnswering(node) ? contact(node).hindrance : null;
     }
 
-    /** The {@link Slowness} of this node, or of a neighbour that is warm and fit to lead a shard. */
-    long slownessOf(int node, int shard) {
+    /** The {@link Slowness} of this node, or of a neighbour that is warm. */
+    long slownessOf(int node) {
         if (node == network.self()) return slowness.nanos();
-        return isFitToLead(node, shard) && !isColder(node) && !isHindered(node, network.self())
-                ? contact(node).slowness
-                : Slowness.UNKNOWN;
+        return isAnswering(node) && !isColder(node) ? contact(node).slowness : Slowness.UNKNOWN;
+    }
+
+    /** Whether a neighbour is fit for a heavier role in a shard. */
+    boolean canTakeMore(int node, int shard) {
+        return isFitToLead(node, shard) && !isHindered(node, network.self());
     }
 
     /** Whether a neighbour has been silent for so long. If it has, the wait starts again. */

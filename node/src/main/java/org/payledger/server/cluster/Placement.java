@@ -31,11 +31,6 @@ public record Placement(List<Integer> members, @Nullable Integer joining, List<I
         return joining == null && members.size() == goal.size() && members.containsAll(goal);
     }
 
-    Placement ledBy(int node) {
-        return new Placement(members, joining,
-                Stream.concat(Stream.of(node), goal.stream().filter(other -> other != node)).toList());
-    }
-
     /** The nodes that hold the shard or are going to. */
     Stream<Integer> involved() {
         return Stream.concat(holders().stream(), goal.stream()).distinct();

@@ -29,7 +29,7 @@ final class ShardReconciler {
     private static final long GOAL_AGE_NANOS = Duration.ofSeconds(2).toNanos();
     /** The same, while other nodes have been added and may be about to start. */
     private static final long CROWDED_GOAL_AGE_NANOS = Duration.ofSeconds(10).toNanos();
-    /** How long a node leads before it asks whether it is too slow to, and how often it asks again. */
+    /** How long a node leads before it weighs the replicas' speeds, and how often it does so again. */
     private static final long WEIGHING_NANOS = Duration.ofSeconds(10).toNanos();
 
     private final ClusterContext node;
@@ -75,7 +75,7 @@ final class ShardReconciler {
         Optional<Step> likely = next(node.map());
         return reportSilentNode().thenCompose(_ -> watchHeir(likely)).thenCompose(_ -> {
             if (isGoalNew()) return DONE;
-            if (likely.isEmpty()) return leaveIfSlow();
+            if (likely.isEmpty()) return reorderBySpeed();
             if (likely.get().equals(adding)) return DONE;
             return likely.get() instanceof Step.HandOver(int heir) ? handOver(heir) : stepByLatestMap(this::next);
         });
@@ -113,7 +113,11 @@ final class ShardReconciler {
         var able = quick.isEmpty() ? fit : quick;
         ClusterMap map = node.map();
         int nearest = able.stream().mapToInt(map::rankOf).min().orElse(0);
-        var heirs = able.stream().filter(other -> map.rankOf(other) == nearest).toList();
+        var near = able.stream().filter(other -> map.rankOf(other) == nearest).toList();
+        // A gateway node is as busy as a leader already.
+        var free = near.stream().filter(other -> map.gateways().stream().noneMatch(own -> own.contains(other)))
+                .toList();
+        var heirs = free.isEmpty() ? near : free;
         return heirs.isEmpty()
                 ? DONE
                 : replica.transferLeadership(heirs.get(shard / replica.status().members().size() % heirs.size()));
@@ -133,8 +137,8 @@ final class ShardReconciler {
                 .filter(other -> other != node.self() && node.gossip().isFitToLead(other, shard)).toList();
     }
 
-    /** Changes only the goal. Leadership then follows it as it always does. The order of regions outweighs a machine's speed. */
-    private CompletableFuture<Void> leaveIfSlow() {
+    /** Changes only the goal. Leadership and the gateway node's role then follow it. The order of regions outweighs a machine's speed. */
+    private CompletableFuture<Void> reorderBySpeed() {
         Placement placement = node.map().placements().get(shard);
         long now = loop.nanoTime();
         if (now - Math.max(followedNanos, weighedNanos) < WEIGHING_NANOS || !placement.isSettled()
@@ -142,12 +146,13 @@ final class ShardReconciler {
             return DONE;
         }
         weighedNanos = now;
-        Function<ClusterMap, Optional<Integer>> better = map -> Slowness.betterLeader(map, shard,
-                other -> node.gossip().slownessOf(other, shard));
+        Function<ClusterMap, Optional<List<Integer>>> better = map -> Slowness.betterOrder(map, shard,
+                node.gossip()::slownessOf, other -> node.gossip().canTakeMore(other, shard));
         if (better.apply(node.map()).isEmpty()) return DONE;
-        LOG.info("Shard {} should be led by a faster machine", shard);
+        LOG.info("Shard {} should give its heavier roles to faster machines", shard);
         return node.register().change(map -> map.placements().get(shard).equals(placement) && map.regions() == null
-                ? better.apply(map).map(heir -> map.with(shard, placement.ledBy(heir))).orElse(map)
+                ? better.apply(map).map(order -> map.with(shard, new Placement(placement.members(), null, order)))
+                        .orElse(map)
                 : map).thenCompose(_ -> DONE);
     }
 

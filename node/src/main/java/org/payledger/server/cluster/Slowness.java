@@ -1,16 +1,18 @@
 package org.payledger.server.cluster;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How long this machine takes over a fixed piece of work, and which replica of a shard should therefore lead it. The
+ * How long this machine takes over a fixed piece of work, and which replicas of a shard should therefore have its heavy roles. The
  * figure does not depend on what the node does, so a change of leader cannot cause the next. One thread calls
  * {@link #measure}, and any may ask.
  */
@@ -18,7 +20,7 @@ final class Slowness {
     static final long UNKNOWN = 0;
     /** The median of so many leaves out the times when the work was interrupted. */
     private static final int SAMPLES = 151;
-    /** A leader stays unless the move would lighten the heavier burden by this factor. */
+    /** A role stays unless the move would lighten the heavier burden by this factor. */
     private static final double WORTHWHILE = 1.25;
 
     /** A core that it shares with another thread makes a machine at most twice as slow, so no change of role comes to this. */
@@ -83,19 +85,49 @@ final class Slowness {
     }
 
     /**
+     * The goal in a better order, which has the leader first and then the follower that is the shard's gateway node. A leader that
+     * gives way goes last, since that is the lightest role.
+     *
+     * @param able whether a follower is fit for a heavier role
+     */
+    static Optional<List<Integer>> betterOrder(ClusterMap map, int shard, IntToLongFunction slowness,
+            IntPredicate able) {
+        List<Integer> order = new ArrayList<>(map.placements().get(shard).goal());
+        List<Integer> candidates = order.stream().skip(1)
+                .filter(node -> slowness.applyAsLong(node) != UNKNOWN && able.test(node)).toList();
+        Optional<Integer> heir = betterLeader(map, shard, slowness, candidates);
+        Optional<Integer> moved = heir.or(() -> betterGateway(map, shard, slowness, candidates));
+        if (moved.isEmpty()) return Optional.empty();
+        int place = heir.isPresent() ? 0 : 1;
+        order.remove(moved.get());
+        order.add(order.set(place, moved.get()));
+        return Optional.of(order);
+    }
+
+    /** Only a follower with no other work may take the role, so that a move cannot cause one in another shard. */
+    private static Optional<Integer> betterGateway(ClusterMap map, int shard, IntToLongFunction slowness,
+            List<Integer> candidates) {
+        List<Integer> goal = map.placements().get(shard).goal();
+        List<List<Integer>> gateways = map.gateways();
+        if (goal.size() < 2 || gateways.isEmpty() || !gateways.get(shard).equals(List.of(goal.get(1))))
+            return Optional.empty();
+        return candidates.stream().filter(node -> map.shardsOn(node).size() == 1)
+                .min(Comparator.comparingLong(slowness::applyAsLong))
+                .filter(node -> WORTHWHILE * slowness.applyAsLong(node) < slowness.applyAsLong(goal.get(1)));
+    }
+
+    /**
      * The node that should lead a shard in place of the map's choice. A node's <b>burden</b> is its slowness times the
      * shards that it leads. Each move lowers the heavier of two burdens, so moves come to an end.
-     *
-     * @param slowness of each replica's node; {@link #UNKNOWN} for one that is not fit to lead
      */
-    static Optional<Integer> betterLeader(ClusterMap map, int shard, IntToLongFunction slowness) {
+    private static Optional<Integer> betterLeader(ClusterMap map, int shard, IntToLongFunction slowness,
+            List<Integer> candidates) {
         List<Integer> goal = map.placements().get(shard).goal();
         IntToLongFunction led = node -> IntStream.range(0, map.placements().size())
                 .filter(each -> map.preferredLeaderOf(each) == node).count();
         IntToLongFunction burdenWithShard = node -> slowness.applyAsLong(node)
                 * (led.applyAsLong(node) + (node == goal.getFirst() ? 0 : 1));
-        return goal.stream().skip(1).filter(node -> slowness.applyAsLong(node) != UNKNOWN)
-                .min(Comparator.comparingLong(burdenWithShard::applyAsLong))
+        return candidates.stream().min(Comparator.comparingLong(burdenWithShard::applyAsLong))
                 .filter(node -> WORTHWHILE * burdenWithShard.applyAsLong(node) < burdenWithShard
                         .applyAsLong(goal.getFirst()));
     }

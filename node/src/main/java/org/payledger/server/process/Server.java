@@ -235,7 +235,7 @@ public final class Server implements AutoCloseable {
         return new Node.Environment(loops.loops(), network, directory, maps, chart, consensus,
                 Storage.create(tuning.storeMemoryBytes(), tuning.indexMemoryBytes(), new SecureRandom(), remoteFiles),
                 tuning.rebuildAfter(), registry,
-                ThisMachine.compilingMillis(), new SpeedProbe(), ThisMachine.core(),
+                ThisMachine.compilingMillis(), ThisMachine.probeNanos(), ThisMachine.core(),
                 new OldCharges(loops.loops().first()), Archiving.DEFAULT);
     }
 

@@ -13,6 +13,7 @@ import org.payledger.server.cluster.HindranceMeter;
 /** What replicas need to know of the real machine, to tell a restart of the process from anything worse. */
 final class ThisMachine {
     private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
+    private static final Path STAT = Path.of("/proc/stat");
 
     private ThisMachine() {}
 
@@ -32,8 +33,15 @@ final class ThisMachine {
     /** For one thread. */
     static HindranceMeter.Core core() {
         var demand = new ThreadDemand();
-        var steal = new Steal(Path.of("/proc/stat"), System::nanoTime);
+        var steal = new Steal(STAT, System::nanoTime);
         return new HindranceMeter.Core(ownCpuNanos(), () -> demand.nanos() + steal.nanos());
+    }
+
+    /** Times a fixed piece of work. That is too short to be interrupted often, so the host's usual share is added. For one thread. */
+    static LongSupplier probeNanos() {
+        var probe = new SpeedProbe();
+        var steal = new Steal(STAT, System::nanoTime);
+        return () -> (long) (probe.getAsLong() * steal.slowdown());
     }
 
     /** The CPU time of the thread that asks, and one core's share of that of the process's other threads. */

@@ -9,8 +9,10 @@ import static org.payledger.server.cluster.Clusters.settled;
 
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.function.Function;
+import java.util.function.IntToLongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -46,9 +48,26 @@ class PlannerTest {
     void aSlowMachineKeepsItsShardIfTheOthersWouldBeSlowerStillWithTwo() {
         ClusterMap map = founded(3, 0, 3, 3);
         int slow = map.preferredLeaderOf(0);
-        assertThat(Slowness.betterLeader(map, 0, node -> node == slow ? 200 : 100)).isEmpty();
-        assertThat(Slowness.betterLeader(map, 0, node -> node == slow ? 300 : 100)).isPresent();
-        assertThat(Slowness.betterLeader(map, 0, node -> node == slow ? 300 : Slowness.UNKNOWN)).isEmpty();
+        assertThat(Slowness.betterOrder(map, 0, node -> node == slow ? 200 : 100, _ -> true)).isEmpty();
+        assertThat(Slowness.betterOrder(map, 0, node -> node == slow ? 300 : 100, _ -> true)).isPresent();
+        assertThat(Slowness.betterOrder(map, 0, node -> node == slow ? 300 : Slowness.UNKNOWN, _ -> true)).isEmpty();
+    }
+
+    @Test
+    void theSlowestMachineOfAShardEndsWithNeitherTheLeadNorTheCallers() {
+        ClusterMap founded = founded(24, 3, 8, 3);
+        List<Integer> goal = founded.placements().getFirst().goal();
+        for (int slow : goal) {
+            ClusterMap map = founded;
+            IntToLongFunction slowness = node -> node == slow ? 150 : 100;
+            Optional<List<Integer>> order = Slowness.betterOrder(map, 0, slowness, _ -> true);
+            if (order.isPresent()) map = map.with(0, new Placement(goal, null, order.get()));
+            assertThat(map.preferredLeaderOf(0)).isNotEqualTo(slow);
+            assertThat(map.gateways().getFirst()).hasSize(1).doesNotContain(slow);
+            assertThat(Slowness.betterOrder(map, 0, slowness, _ -> true)).isEmpty();
+            assertThat(Slowness.betterOrder(founded, 0, slowness, _ -> false)).isEmpty();
+            assertThat(Slowness.betterOrder(founded, 0, node -> node == slow ? 120 : 100, _ -> true)).isEmpty();
+        }
     }
 
     @Test

@@ -1,6 +1,7 @@
 package org.payledger.server.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -24,5 +25,20 @@ final class StealTest {
             steal.nanos();
         }
         assertThat(steal.nanos()).isEqualTo(millis * 1_000_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"30, 15, 1.5", "60, 30, 1.5", "60, 0, 1", "1, 1, 1.05"})
+    void theSlowdownIsTheSameUnderAnyRealLoad(int worked, int stolen, double slowdown, @TempDir Path directory)
+            throws IOException {
+        Path stat = directory.resolve("stat");
+        var steal = new Steal(stat, () -> nowNanos);
+        for (int second = 1; second <= 90; second++) {
+            Files.writeString(stat, "cpu  %d 0 0 %d 0 0 0 %d 0 0\ncpu0 1\n".formatted(worked * second,
+                    (100 - worked - stolen) * second, stolen * second));
+            nowNanos += 1_000_000_000;
+            steal.slowdown();
+        }
+        assertThat(steal.slowdown()).isCloseTo(slowdown, within(0.01));
     }
 }
