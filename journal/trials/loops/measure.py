@@ -56,24 +56,28 @@ def thread_times(generator):
         for task in glob.glob(f'/proc/{pid}/task/*'):
             try: times[owner, open(task + '/comm').read().strip(), task] = [int(x) for x in open(task + '/schedstat').read().split()[:2]]
             except OSError: pass
-    return time.time(), times
+    disks = [line.split() for line in open('/proc/diskstats') if re.fullmatch(r'vd[a-z]|sd[a-z]|nvme\dn\d', line.split()[2])]
+    return time.time(), times, [sum(int(disk[field]) for disk in disks) for field in (7, 9, 10, 18, 19)]
 
 
 def shares(before, after):
-    """For each node and the generator: cores in all, and then the percentages of the threads that used over 8% of one."""
+    """For a node and the generator: cores in all, and then the percentages of the threads that used over 8% of one."""
     scale = 100 / 1e9 / (after[0] - before[0])
-    text, waited = '', 0
-    for owner in [0, 1, 2, 'g']:
+    text, waited = '', collections.Counter()
+    for owner in [2, 1, 0, 'g']:
         kinds = collections.defaultdict(list)
         for key in sorted(after[1], key=lambda k: (len(k[1]), k[1])):
             if key[0] != owner: continue
             ran, wait = (new - old for new, old in zip(after[1][key], before[1].get(key, [0, 0])))
             kinds[re.sub(r'[-#\d ]', '', key[1])[:6]].append(ran * scale)
-            waited += wait * scale
+            waited[re.sub(r'[-#\d ]', '', key[1])[:6]] += wait * scale / 100
+        if owner in (1, 2) and not a.one_core: continue
         text += f'\n {owner}: {sum(map(sum, kinds.values())) / 100:.1f}'
         for kind, each in kinds.items():
             if sum(each) > 8: text += f" {kind} " + (','.join(f'{x:.0f}' for x in each if x > 3) if max(each) > 25 else f'+{sum(each):.0f}')
-    return text + f' runqueue {waited / 100:.1f}'
+    writes, sectors, write_ms, flushes, flush_ms = (new - old for new, old in zip(after[2], before[2]))
+    return (text + '\n waiting for a core: ' + ' '.join(f'{kind} {cores:.1f}' for kind, cores in waited.most_common(4))
+            + f'; disk {sectors / 2e3 / (after[0] - before[0]):.0f} MB/s, write {write_ms / max(1, writes):.1f} ms, flush {flush_ms / max(1, flushes):.1f} ms')
 
 
 def profile(command):

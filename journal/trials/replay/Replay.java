@@ -79,9 +79,9 @@ public final class Replay {
                     long high = random.nextLong(), low = random.nextLong() * SlotMap.SLOTS + slot;
                     if (claims) {
                         CommandWriter.claim(out, slot, high, low, random.nextLong(), random.nextLong(), together ? 0 : 1,
-                                order.array(), 0, together ? order.size() : 0);
+                                order.array(), 0, together ? order.size() : 0, 0);
                     } else if (!together) {
-                        CommandWriter.execute(out, slot, high, low, now - call / 50, order.array(), 0, order.size(), List.of());
+                        CommandWriter.execute(out, slot, high, low, now - call / 50, order.array(), 0, order.size(), List.of(), 0);
                     }
                 }
                 apply(Frames.finish(out, 0));

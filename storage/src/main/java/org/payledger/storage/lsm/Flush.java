@@ -48,7 +48,7 @@ final class Flush implements Job {
     public long step() throws IOException {
         if (draft == null) {
             oldest = kind == Kind.WHOLE || tree.peek().runs.length == 0;
-            draft = new RunDraft(tree, rows.count(), false, segment());
+            draft = new RunDraft(tree, rows.count(), kind == Kind.WHOLE, segment());
         }
         isCopied = isCopied || !draft.copy(cursor, tree.shape.rowsPerStep(), oldest);
         try (var _ = tree.directory.readers.visit()) {

@@ -485,6 +485,7 @@ final class Forest {
         long mark = undo.openMark();
         TreeReader[] readers = new TreeReader[trees.length];
         Prefetch own = new Prefetch();
+        own.mark = mark;
         Arrays.setAll(readers, tree -> reader.trees[tree].pin(mark, cache, own));
         PinnedView view = new PinnedView(new LsmView(home, readers, reader.journalTail.copy(), reader.lastPosition),
                 released -> {

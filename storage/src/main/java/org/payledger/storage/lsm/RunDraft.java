@@ -32,12 +32,12 @@ final class RunDraft implements AutoCloseable {
     private @Nullable Run run;
     private @Nullable RunSum readBack;
 
-    RunDraft(Tree tree, long maxRows, boolean wholeBucket, @Nullable Segment segment)
+    RunDraft(Tree tree, long maxRows, boolean whole, @Nullable Segment segment)
             throws IOException {
         directory = tree.directory;
         shape = tree.shape;
         file = directory.newRunFile(shape.name());
-        writer = new RunWriter(shape, shape.layout(maxRows, wholeBucket, tree.resident), file, maxRows, segment);
+        writer = new RunWriter(shape, shape.layout(maxRows, whole, tree.resident), file, maxRows, segment);
     }
 
     /**

@@ -66,7 +66,15 @@ public final class Memory {
     }
 
     public static void copy(long from, long to, int length) {
-        MemorySegment.copy(ALL, from, ALL, to, length);
+        if (!isFewWords(length)) {
+            MemorySegment.copy(ALL, from, ALL, to, length);
+            return;
+        }
+        int last = length - Long.BYTES;
+        for (int at = 0;; at = Math.min(at + Long.BYTES, last)) {
+            putLong(to + at, getLong(from + at));
+            if (at == last) return;
+        }
     }
 
     /** The bytes at an address, with their bounds checked from then on. */

@@ -9,7 +9,11 @@ public final class Prefetch {
     public final long[] hashes = new long[ROWS];
     public final long[] prefixes = new long[ROWS];
     public final int[] addresses = new int[ROWS];
+    public final long[] records = new long[ROWS];
     public final long[] places = new long[3 * ROWS];
+    /** The mark at which its thread reads, or the highest number if that is the writer. */
+    public long mark = Long.MAX_VALUE;
+
     /** How many log entries its thread has begun. */
     public int entries;
 

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import org.payledger.storage.lsm.bytes.Bytes;
 import org.payledger.storage.lsm.bytes.Cursor;
 import org.payledger.storage.lsm.bytes.Memory;
+import org.payledger.storage.lsm.bytes.Prefetch;
 import org.payledger.storage.lsm.bytes.Row;
 import org.payledger.storage.lsm.run.BloomFilter;
 import org.payledger.storage.lsm.run.Probe;
@@ -46,6 +47,8 @@ public final class Entries {
     private ChunkPool.Chunk last;
     private int used = FIRST_ADDRESS * ALIGNMENT;
     private int lastAddress;
+    /** That of the last entry, from which any thread guesses the others'. */
+    private int lastSize = ALIGNMENT;
     private long bytes;
     private long garbageBytes;
 
@@ -94,6 +97,7 @@ public final class Entries {
         Memory.put(at + KEY + key.length, value, valueOffset, stored);
         lastAddress = (chunks.count() - 1) << OFFSET_BITS | used / ALIGNMENT;
         used += size;
+        lastSize = size;
         bytes += size;
         if (valueLength == Row.DELETED) garbageBytes += size;
         return lastAddress;
@@ -238,16 +242,40 @@ public final class Entries {
         return Math.min(address + size / ALIGNMENT, (address | OFFSET_MASK) + 1);
     }
 
-    /** Loads about the first hundred bytes of some entries. */
-    void prefetch(int[] addresses, int from, int to, long[] scratch) {
+    /** Loads some entries as they were at a mark, up to about a hundred bytes of each. */
+    void prefetch(int[] addresses, int from, int to, long mark, Prefetch window) {
+        long[] places = window.places;
+        int reach = Math.min(lastSize, TAIL_BYTES) - 1;
         int count = 0;
         for (int i = from; i < to; i++) {
             long at = place(addresses[i], 0, TAIL_BYTES);
-            scratch[count++] = at;
-            scratch[count++] = at + (room == 0 ? 56 : 48);
-            if (room > 0) scratch[count++] = at + 96;
+            places[count++] = at;
+            places[count++] = at + reach;
+            if (reach > BloomFilter.LINE_BYTES) places[count++] = at + reach / 2;
         }
-        Memory.prefetch(scratch, count);
+        Memory.prefetch(places, count);
+        if (mark != UndoLog.LATEST) prefetchUndone(addresses, from, to, mark, window);
+    }
+
+    /** Goes back through the undo log by one step for all rows at a time. */
+    private void prefetchUndone(int[] addresses, int from, int to, long mark, Prefetch window) {
+        long[] records = window.records;
+        int count = 0;
+        for (int i = from; i < to; i++)
+            count = noteIfUndone(Memory.getLong(place(addresses[i])), mark, records, count);
+        VarHandle.acquireFence();
+        while (count > 0) {
+            undo.prefetch(records, count, window.places);
+            int loaded = count;
+            count = 0;
+            for (int i = 0; i < loaded; i++)
+                count = noteIfUndone(undo.headerOf(records[i]), mark, records, count);
+        }
+    }
+
+    private static int noteIfUndone(long header, long mark, long[] records, int count) {
+        records[count] = header >>> STAMP_SHIFT;
+        return (header & (MOVED | FIRST)) == 0 && header >>> STAMP_SHIFT >= mark ? count + 1 : count;
     }
 
     int keyLength(int address) {

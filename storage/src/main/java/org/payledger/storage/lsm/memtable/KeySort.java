@@ -39,9 +39,17 @@ public final class KeySort {
             items = new long[count + count / 4];
             scratch = new long[items.length];
         }
-        for (int i = 0; i < count; i++)
+        long differing = 0;
+        for (int i = 0; i < count; i++) {
             items[i] = item.applyAsLong(i);
-        sortKeys(entries, 0, count, 0);
+            differing |= items[i] ^ items[0];
+        }
+        // Bytes that all keys share would leave ties, which are read at random. As yet the entries are in the order of memory.
+        int shared = Long.numberOfLeadingZeros(differing >>> DIGIT_SHIFT << Integer.SIZE) / Byte.SIZE;
+        int depth = shared < 2 ? 0 : Math.min(shared, Integer.BYTES);
+        for (int i = 0; depth > 0 && i < count; i++)
+            setDigit(i, entries.digit(KeyList.addressOf(items[i]), depth));
+        sortKeys(entries, 0, count, depth);
         int[] sorted = new int[count];
         for (int i = 0; i < count; i++)
             sorted[i] = KeyList.addressOf(items[i]);

@@ -274,7 +274,7 @@ public final class Memtable extends Counted {
                 window.addresses[found++] = address;
         }
         VarHandle.acquireFence();
-        entries.prefetch(window.addresses, 0, found, window.places);
+        entries.prefetch(window.addresses, 0, found, window.mark, window);
         return missing;
     }
 

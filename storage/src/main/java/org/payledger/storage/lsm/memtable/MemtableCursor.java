@@ -24,7 +24,7 @@ public final class MemtableCursor implements Cursor {
     private final long mark;
     private final byte[] from;
     private final Row row = new Row();
-    private final long[] places = new long[3 * Prefetch.ROWS];
+    private @Nullable Prefetch space;
     private int[] window = {};
     private int index;
     private int loaded;
@@ -76,7 +76,8 @@ public final class MemtableCursor implements Cursor {
 
     private void prefetch() {
         loaded = Math.min(index + Prefetch.ROWS, window.length);
-        entries.prefetch(window, index, loaded, places);
+        if (space == null) space = new Prefetch();
+        entries.prefetch(window, index, loaded, mark, space);
     }
 
     private void widen() {

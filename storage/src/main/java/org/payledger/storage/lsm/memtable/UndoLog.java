@@ -1,13 +1,13 @@
 package org.payledger.storage.lsm.memtable;
 
-import java.util.Map;
-import java.util.NavigableMap;
+import java.util.ArrayDeque;
 import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import org.jspecify.annotations.Nullable;
 import org.payledger.storage.lsm.bytes.Memory;
 import org.payledger.storage.lsm.bytes.Row;
+import org.payledger.storage.lsm.run.BloomFilter;
 
 /**
  * The values that a store's rows had before they were overwritten, for as long as an open <b>mark</b> may need them.
@@ -26,9 +26,39 @@ public final class UndoLog {
 
     private static final int UNIT_BYTES = 8;
     private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
+    /** A <b>page</b> is so many positions. */
+    private static final int PAGE_UNITS = ChunkPool.SMALL_BYTES / UNIT_BYTES;
+
+    /** A chunk, and the position of its start. It repeats the chunk's fields, to save a cache miss. */
+    private record Stretch(ChunkPool.Chunk chunk, long start, long address, int size) {
+        Stretch(ChunkPool.Chunk chunk, long start) {
+            this(chunk, start, chunk.address, chunk.size);
+        }
+
+        long firstPage() {
+            return start / PAGE_UNITS;
+        }
+
+        long endPage() {
+            return firstPage() + Math.ceilDiv(size, ChunkPool.SMALL_BYTES);
+        }
+
+        /** It throws unless so many bytes of the record lie within the chunk. */
+        long addressOf(long record, int length) {
+            return address + Objects.checkFromIndexSize((record - start) * UNIT_BYTES, length, size);
+        }
+
+        void fill(@Nullable Stretch[] ring, @Nullable Stretch with) {
+            for (long page = firstPage(); page < endPage(); page++)
+                ring[(int) page & (ring.length - 1)] = with;
+        }
+    }
 
     private final ChunkPool pool;
-    private final NavigableMap<Long, ChunkPool.Chunk> chunks = new ConcurrentSkipListMap<>();
+    /** The oldest comes first. */
+    private final ArrayDeque<Stretch> stretches = new ArrayDeque<>(0);
+    /** A ring with the stretch of each page. A reader learns of a record only after its page has been filled in. */
+    private volatile @Nullable Stretch[] pages = new Stretch[1];
     private final NavigableSet<Long> marks = new ConcurrentSkipListSet<>();
     private long lastAddress;
     private int lastSize;
@@ -82,9 +112,19 @@ public final class UndoLog {
         return position - units;
     }
 
+    /** Each chunk begins a page of its own, so a record's page leads to its chunk. */
     private void addChunk(int minBytes) {
         ChunkPool.Chunk chunk = pool.take(minBytes);
-        chunks.put(position, chunk);
+        position = Math.ceilDiv(Math.max(position, lastStart + lastSize / UNIT_BYTES), PAGE_UNITS) * PAGE_UNITS;
+        Stretch added = new Stretch(chunk, position);
+        stretches.add(added);
+        long span = added.endPage() - stretches.getFirst().firstPage();
+        if (span > pages.length) {
+            Stretch[] wider = new Stretch[Integer.highestOneBit(Math.toIntExact(2 * span))];
+            stretches.forEach(each -> each.fill(wider, each));
+            pages = wider;
+        }
+        added.fill(pages, added);
         lastAddress = chunk.address;
         lastSize = chunk.size;
         lastStart = position;
@@ -93,14 +133,30 @@ public final class UndoLog {
 
     /** Copies a record's value to a row, and returns its header. */
     long read(long record, Row row) {
-        Map.Entry<Long, ChunkPool.Chunk> chunk = Objects.requireNonNull(chunks.floorEntry(record));
-        long offset = (record - chunk.getKey()) * UNIT_BYTES;
-        int size = chunk.getValue().size;
-        long at = chunk.getValue().address + Objects.checkFromIndexSize(offset, HEADER_BYTES, size);
+        Stretch stretch = stretchOf(record);
+        long at = stretch.addressOf(record, HEADER_BYTES);
         int length = Memory.getInt(at + Long.BYTES);
-        Objects.checkFromIndexSize(offset + HEADER_BYTES, Math.max(length, 0), size);
-        row.copyValueFrom(at + HEADER_BYTES, length);
+        row.copyValueFrom(stretch.addressOf(record, HEADER_BYTES + Math.max(length, 0)) + HEADER_BYTES, length);
         return Memory.getLong(at);
+    }
+
+    long headerOf(long record) {
+        return Memory.getLong(stretchOf(record).addressOf(record, HEADER_BYTES));
+    }
+
+    /** Loads about the first two cache lines of some records. */
+    void prefetch(long[] records, int count, long[] scratch) {
+        for (int i = 0; i < count; i++) {
+            Stretch stretch = stretchOf(records[i]);
+            scratch[2 * i] = stretch.addressOf(records[i], HEADER_BYTES);
+            scratch[2 * i + 1] = Math.min(scratch[2 * i] + BloomFilter.LINE_BYTES, stretch.address + stretch.size - 1);
+        }
+        Memory.prefetch(scratch, 2 * count);
+    }
+
+    private Stretch stretchOf(long record) {
+        Stretch[] ring = pages;
+        return Objects.requireNonNull(ring[(int) (record / PAGE_UNITS) & (ring.length - 1)]);
     }
 
     /** Drops the records that no open mark needs. */
@@ -108,11 +164,11 @@ public final class UndoLog {
         if (newestMark == LOADED) return;
         newestMark = Objects.requireNonNullElse(marks.floor(LATEST), LOADED);
         long oldest = Objects.requireNonNullElse(marks.ceiling(LOADED), LATEST);
-        Long needed = chunks.floorKey(oldest);
-        while (needed != null && chunks.firstKey() < needed) {
-            ChunkPool.Chunk chunk = chunks.pollFirstEntry().getValue();
-            bytes -= chunk.size;
-            pool.give(chunk);
+        while (stretches.size() > 1 && stretches.getFirst().endPage() * PAGE_UNITS <= oldest) {
+            Stretch dropped = stretches.removeFirst();
+            dropped.fill(pages, null);
+            bytes -= dropped.size;
+            pool.give(dropped.chunk);
         }
     }
 }

@@ -24,6 +24,8 @@ public record Shape(String name, Use use, boolean expires) {
     public static final long PRINTS = 1L << PRINT_BITS;
     private static final long BLOOM_ROWS = 4 << 20;
     private static final long FILTERED_RECENT_ROWS = 1 << 20;
+    /** A larger resident table is soon written whole again, and such a run has nearly every key that anybody will look for. */
+    private static final long FILTERED_WHOLE_ROWS = 1 << 16;
     private static final long UNCOMPRESSED_ROWS = 2 << 20;
 
     /** Merges take at least {@code fanIn} runs, and leave out those of {@code settledBytes} or more. */
@@ -128,13 +130,13 @@ public record Shape(String name, Use use, boolean expires) {
     /**
      * Young runs are made to be quick, and old ones to take little memory.
      *
-     * @param wholeBucket whether the run will be all of a finished time bucket
+     * @param whole whether the run will be all of a finished time bucket, or of a resident table
      * @param resident whether the table is, so that only scans and the next start will read the run
      */
-    public RunLayout layout(long rows, boolean wholeBucket, boolean resident) {
+    public RunLayout layout(long rows, boolean whole, boolean resident) {
         return switch (use) {
             case RANDOM -> {
-                if (wholeBucket && rows >= LARGE_BUCKET_ROWS)
+                if (whole && rows >= LARGE_BUCKET_ROWS)
                     yield new RunLayout(16 << 10, false, Filter.Kind.RIBBON, LARGE_BUCKET_FILTER_BITS);
                 yield rows <= BLOOM_ROWS
                         ? RunLayout.bloom(8 << 10, false, 26)
@@ -145,8 +147,9 @@ public record Shape(String name, Use use, boolean expires) {
                 rows <= FILTERED_RECENT_ROWS ? RunLayout.bloom(2 << 10, false, 10) : RunLayout.bloom(8 << 10, false, 0);
             case RANGES, PERIODIC -> RunLayout.bloom(8 << 10, false, 0);
             // Millions of accounts compete for the page cache, and a miss there costs a hundred times the decompression.
-            case REWRITTEN ->
-                resident ? RunLayout.bloom(4 << 10, false, 12) : RunLayout.bloom(1 << 10, rows > UNCOMPRESSED_ROWS, 12);
+            case REWRITTEN -> resident
+                    ? RunLayout.bloom(4 << 10, false, whole && rows > FILTERED_WHOLE_ROWS ? 0 : 12)
+                    : RunLayout.bloom(1 << 10, rows > UNCOMPRESSED_ROWS, 12);
             case LOG -> RunLayout.bloom(24 << 10, true, 0);
         };
     }
