@@ -47,19 +47,20 @@ public final class ExpectedKeys {
     }
 
     /** How many keys a read of this one would pass over, or {@link #MAX_SKIPPED} if it is not near. */
-    int distanceTo(Probe key) {
-        return distance(next, key);
+    int distanceTo(Probe key, boolean byPrefix) {
+        return distance(next, key, byPrefix);
     }
 
     /** The same, from the first key. */
-    int placeOf(Probe key) {
-        return distance(0, key);
+    int placeOf(Probe key, boolean byPrefix) {
+        return distance(0, key, byPrefix);
     }
 
-    private int distance(int from, Probe key) {
+    private int distance(int from, Probe key, boolean byPrefix) {
+        long wanted = byPrefix ? key.prefix : key.hash;
         int limit = Math.min(end, from + WORDS * MAX_SKIPPED);
-        for (int at = from, distance = 0; at < limit; at += WORDS, distance++) {
-            if (words[at] == key.hash) return distance;
+        for (int at = byPrefix ? from + 1 : from, distance = 0; at < limit; at += WORDS, distance++) {
+            if (words[at] == wanted) return distance;
         }
         return MAX_SKIPPED;
     }

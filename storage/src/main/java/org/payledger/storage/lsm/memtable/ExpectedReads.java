@@ -33,7 +33,10 @@ public final class ExpectedReads {
         return list;
     }
 
-    /** Notes a read, and returns whether its key is known to be absent. */
+    /**
+     * Notes a read, and returns whether its key is known to be absent. A resident memtable's key need not have been hashed, so it
+     * may be taken for another with its prefix, and is never known to be absent.
+     */
     public boolean reach(Probe key, Memtable active, Prefetch window) {
         ExpectedKeys list = current;
         guess = Entries.NONE;
@@ -42,12 +45,12 @@ public final class ExpectedReads {
             entry = window.entries;
             searchesLeft = SEARCHES;
         }
-        if (searchesLeft > 0) list = search(key, list);
-        int distance = list.distanceTo(key);
+        if (searchesLeft > 0) list = search(key, list, active.resident);
+        int distance = list.distanceTo(key, active.resident);
         if (distance == ExpectedKeys.MAX_SKIPPED) return false;
         boolean absent = list.reach(key, distance, active, window);
         guess = list.guess();
-        return absent;
+        return absent && !active.resident;
     }
 
     /** The entry that the latest read's key probably has in the active memtable, or {@link Entries#NONE}. */
@@ -56,16 +59,16 @@ public final class ExpectedReads {
     }
 
     /** The time may also move in the middle of an entry, whose reads then go on in the present list. */
-    private ExpectedKeys search(Probe key, ExpectedKeys present) {
+    private ExpectedKeys search(Probe key, ExpectedKeys present, boolean byPrefix) {
         ExpectedKeys nearest = null;
         int least = ExpectedKeys.MAX_SKIPPED;
         for (ExpectedKeys list : lists.reversed()) {
-            int place = list.placeOf(key);
+            int place = list.placeOf(key, byPrefix);
             if (place >= least) continue;
             nearest = list;
             least = place;
         }
-        int onward = present.distanceTo(key);
+        int onward = present.distanceTo(key, byPrefix);
         searchesLeft = Math.min(onward, least) < ExpectedKeys.MAX_SKIPPED ? 0 : searchesLeft - 1;
         if (nearest == null || onward < least) return present;
         nearest.rewind();

@@ -15,12 +15,13 @@ final class HashIndex {
     private static final int PAGE_BITS = 15;
     private static final int PAGE_BYTES = 1 << PAGE_BITS;
     private static final int OFFSET_MASK = PAGE_BYTES - Long.BYTES;
-    private static final int FULL_PAGE_KEYS = PAGE_BYTES / Long.BYTES * 4 / 5;
+    private static final int PAGE_SLOTS = PAGE_BYTES / Long.BYTES;
     private static final int SMALL_PAGES = ChunkPool.SMALL_UP_TO_BYTES / PAGE_BYTES;
     private static final byte[] EMPTY_PAGE = new byte[PAGE_BYTES];
 
     private final Chunks chunks;
     private final Entries entries;
+    private final int fullPageKeys;
     /** For each value of a tag's high bits, its page's address in {@link Memory}. */
     private volatile long[] directory;
     /** Odd while a page is being split. */
@@ -35,10 +36,15 @@ final class HashIndex {
     private long chunkEnd;
     private long[] moving = {};
 
-    HashIndex(ChunkPool pool, Entries entries, long expectedKeys) {
+    /** Where the writer's last search found that a key would go. */
+    private long vacancy;
+
+    /** @param isSparse whether most searches are for new keys, which would go through a dozen slots of a fuller page */
+    HashIndex(ChunkPool pool, Entries entries, long expectedKeys, boolean isSparse) {
+        fullPageKeys = isSparse ? PAGE_SLOTS * 5 / 8 : PAGE_SLOTS * 4 / 5;
         this.entries = entries;
         chunks = new Chunks(pool);
-        int depth = Long.SIZE - Long.numberOfLeadingZeros(expectedKeys * 9 / 8 / FULL_PAGE_KEYS);
+        int depth = Long.SIZE - Long.numberOfLeadingZeros(expectedKeys * 9 / 8 / fullPageKeys);
         long[] first = new long[1 << depth];
         Arrays.setAll(first, _ -> newPage(depth, first.length > SMALL_PAGES));
         numbers = IntStream.range(0, pages).toArray();
@@ -81,13 +87,33 @@ final class HashIndex {
         }
     }
 
+    /** Like {@link #find}, for the writer. If the key is new, {@link #fill} may follow. */
+    int findForWriting(int tag, Probe probe) {
+        long page = pageOf(tag);
+        for (int at = home(tag);; at = next(at)) {
+            long slot = Memory.getLong(page + at);
+            vacancy = page + at;
+            if (slot == 0 || (tagIn(slot) == tag && entries.hasKey((int) slot, probe))) return (int) slot;
+        }
+    }
+
+    /** Makes the tag that {@link #findForWriting} has just missed lead to an entry. */
+    void fill(int tag, int address) {
+        VarHandle.releaseFence();
+        Memory.putLong(vacancy, slot(tag, address));
+        count(tag);
+    }
+
     /** Makes a tag lead to an entry in place of another, or of {@link Entries#NONE} for a new key. */
     void set(int tag, int old, int address) {
         VarHandle.releaseFence();
-        long[] all = directory;
-        int place = placeIn(all, tag);
-        replace(all[place], old == Entries.NONE ? 0 : slot(tag, old), slot(tag, address));
-        if (old == Entries.NONE && ++keysInPage[numbers[place]] >= FULL_PAGE_KEYS) split(numbers[place], tag);
+        replace(pageOf(tag), old == Entries.NONE ? 0 : slot(tag, old), slot(tag, address));
+        if (old == Entries.NONE) count(tag);
+    }
+
+    private void count(int newTag) {
+        int number = numbers[placeIn(directory, newTag)];
+        if (++keysInPage[number] >= fullPageKeys) split(number, newTag);
     }
 
     private static void replace(long page, long old, long slot) {

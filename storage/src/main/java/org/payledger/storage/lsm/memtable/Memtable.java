@@ -61,7 +61,7 @@ public final class Memtable extends Counted {
         this.resident = resident;
         this.whenUnused = whenUnused;
         entries = new Entries(chunks, undo, resident ? RESIDENT_ROOM_BYTES : 0);
-        index = new HashIndex(chunks, entries, expectedKeys);
+        index = new HashIndex(chunks, entries, expectedKeys, !resident);
         changed = newList();
         all = resident && expectedKeys <= MAX_LISTED_KEYS ? newList() : null;
     }
@@ -76,7 +76,7 @@ public final class Memtable extends Counted {
 
     /** It counts the index as no emptier than a growing one, so that one made for many keys is not full at once. */
     public long bytes() {
-        return entries.bytes() + Math.min(index.bytes(), 24L * keys)
+        return entries.bytes() + Math.min(index.bytes(), 26L * keys)
                 + (long) Long.BYTES * (changed.size() + (all == null ? 0 : keys));
     }
 
@@ -131,10 +131,10 @@ public final class Memtable extends Counted {
 
     /** Writes a row, or a tombstone if the value's length is given as {@link Row#DELETED}. */
     public void put(Probe key, byte[] value, int valueOffset, int valueLength) {
-        int address = locate(key);
+        int address = index.findForWriting(key.tag, key);
         if (address == Entries.NONE) {
             int added = add(undo.position(), key, value, valueOffset, valueLength);
-            index.set(key.tag, Entries.NONE, added);
+            index.fill(key.tag, added);
             changed.add(key.prefix, added);
         } else {
             overwrite(address, key, value, valueOffset, valueLength);

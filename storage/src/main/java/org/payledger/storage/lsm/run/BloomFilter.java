@@ -35,25 +35,35 @@ public final class BloomFilter implements Filter {
 
     @Override
     public long mayHold(long[] prefixes, long[] hashes, int count, long[] scratch) {
-        long sum = 0;
-        for (int i = 0; i < count && lines > 0; i++)
-            sum += bits.getLong(line(hashes[i], lines));
-        Prefetch.keep(sum);
+        if (lines == 0) return Prefetch.firstBits(count);
+        for (int i = 0; i < count; i++)
+            scratch[i] = line(hashes[i], lines);
+        bits.gather(scratch, count);
+        // The first word rules out most keys, with no branch to mispredict.
         long held = 0;
         for (int i = 0; i < count; i++) {
-            if (mayHold(prefixes[i], hashes[i])) held |= 1L << i;
+            long lacking = mask(hashes[i], 0, secondMixer) & ~scratch[i];
+            held |= ((lacking - 1) & ~lacking) >>> (Long.SIZE - 1) << i;
+        }
+        for (long left = held; left != 0; left &= left - 1) {
+            int i = Long.numberOfTrailingZeros(left);
+            if (!holdsFrom(1, hashes[i])) held ^= 1L << i;
         }
         return held;
     }
 
     @Override
     public boolean mayHold(long prefix, long hash) {
-        if (lines == 0) return true;
+        return lines == 0 || holdsFrom(0, hash);
+    }
+
+    private boolean holdsFrom(int first, long hash) {
         long line = line(hash, lines);
         // Three words settle nearly every miss. The branch then predicts well, so many filters' cache misses overlap.
-        if ((absent(line, hash, 0) | absent(line, hash, 1) | absent(line, hash, 2)) != 0) return false;
+        if ((absent(line, hash, first) | absent(line, hash, first + 1) | absent(line, hash, first + 2)) != 0)
+            return false;
         long absent = 0;
-        for (int word = 3; word < LINE_BYTES / Long.BYTES; word++)
+        for (int word = first + 3; word < LINE_BYTES / Long.BYTES; word++)
             absent |= absent(line, hash, word);
         return absent == 0;
     }

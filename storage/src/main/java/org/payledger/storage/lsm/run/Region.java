@@ -56,6 +56,19 @@ public final class Region {
         return Bytes.getWord(pageAt(offset), (int) (offset % PAGE_BYTES));
     }
 
+    /** Replaces some offsets by the words that lie there. The waits for memory overlap. */
+    void gather(long[] offsets, int count) {
+        Whole held = whole;
+        if (held == null) {
+            for (int i = 0; i < count; i++)
+                offsets[i] = getLong(offsets[i]);
+            return;
+        }
+        MemorySegment bytes = held.bytes;
+        for (int i = 0; i < count; i++)
+            offsets[i] = bytes.get(LONG, offsets[i]);
+    }
+
     int getInt(long offset) {
         Whole held = whole;
         if (held != null) return held.bytes.get(INT, offset);
