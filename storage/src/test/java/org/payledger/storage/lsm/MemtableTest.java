@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIndexOutOfBoundsException;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -100,6 +101,35 @@ class MemtableTest {
             }
         }
         memtable.release();
+    }
+
+    /** Some values fill several of the undo log's pages, and idle marks leave pages with no record. */
+    @Property(tries = 10)
+    void openMarksKeepTheirRowsWhileTheUndoLogGrowsAndIsTrimmed(@ForAll long seed) {
+        Random random = new Random(seed);
+        var table = new Filled(random, true);
+        ArrayDeque<Marked> open = new ArrayDeque<>();
+        for (int round = 0; round < 60; round++) {
+            open.add(new Marked(table.undo.openMark(), table.changes(), new TreeMap<>(table.rows)));
+            for (int row = 0; row < 100; row++) {
+                byte[] key = {(byte) random.nextInt(100)};
+                byte[] value = new byte[random.nextInt(random.nextInt(100) == 0 ? 200_000 : 2_000)];
+                random.nextBytes(value);
+                table.memtable.put(table.probe.set(key, 0, 1), value, 0, value.length);
+                table.rows.put(key, value);
+            }
+            for (int idle = random.nextInt(20_000); idle > 0; idle--)
+                table.undo.closeMark(table.undo.openMark());
+            while (open.size() > 1 + round / 4)
+                table.undo.closeMark(open.removeFirst().mark);
+            table.undo.trim();
+            for (Marked then : List.of(open.getFirst(), open.getLast()))
+                assertScan(new MemtableCursor(then.changes, then.mark, new byte[0], true), then.rows, -1);
+        }
+        open.forEach(then -> table.undo.closeMark(then.mark));
+        table.undo.trim();
+        assertThat(table.undo.sealedBytes()).isZero();
+        table.memtable.release();
     }
 
     /** A node with many shards has hundreds of this size, and no budget counts what they leave unused. */

@@ -84,6 +84,23 @@ class ResidentTest {
     }
 
     @Test
+    void expectedKeysThatShareTheirFirstBytesEachFindTheirOwnRow(@TempDir Path root) {
+        try (DurableStore store = Storage.create(256 << 20).open(root.resolve("store"))) {
+            Keys expected = new Keys();
+            for (int row = 0; row < 200; row++) {
+                byte[] key = ByteBuffer.allocate(12).putInt(8, row).array();
+                if (row % 3 != 0) store.put(Table.ACCOUNTS, key, value(row));
+                expected.add(key, 0, key.length);
+            }
+            assertThat(store.prefetch(Table.ACCOUNTS, expected)).isTrue();
+            for (int row = 0; row < 200; row++) {
+                assertThat(store.get(Table.ACCOUNTS, ByteBuffer.allocate(12).putInt(8, row).array()))
+                        .isEqualTo(row % 3 == 0 ? null : value(row));
+            }
+        }
+    }
+
+    @Test
     void aTableThatOutgrowsItsMemoryIsReadFromDisk(@TempDir Path root) {
         Storage storage = Storage.create(BUFFER_BYTES);
         try (DurableStore store = storage.open(root.resolve("store"))) {

@@ -35,7 +35,9 @@ public final class RunSum {
                 }
                 terms[taken++] = row.term();
             }
-            long found = hasFilter && taken > 0 ? run.mayHold(window.prefixes, window.hashes, taken, window.places) : -1;
+            long found = hasFilter && taken > 0
+                    ? run.mayHold(window.prefixes, window.hashes, taken, window.places)
+                    : -1;
             for (int i = 0; i < taken; i++)
                 sum += terms[i] & -(found >>> i & 1);
             if (hasEnded) return OptionalLong.of(sum);
