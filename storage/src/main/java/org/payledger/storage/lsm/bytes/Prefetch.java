@@ -10,7 +10,7 @@ public final class Prefetch {
     public final long[] prefixes = new long[ROWS];
     public final int[] addresses = new int[ROWS];
     public final long[] records = new long[ROWS];
-    public final long[] places = new long[3 * ROWS];
+    public final long[] places = new long[6 * ROWS];
     /** The mark at which its thread reads, or the highest number if that is the writer. */
     public long mark = Long.MAX_VALUE;
 

@@ -33,6 +33,7 @@ public interface Filter {
     /**
      * Asks about up to 64 keys, so that their waits for memory overlap.
      *
+     * @param scratch six words for each key
      * @return a bit for each key that the run may hold
      */
     long mayHold(long[] prefixes, long[] hashes, int count, long[] scratch);

@@ -64,18 +64,34 @@ final class RibbonFilter implements Filter {
             for (int i = 0; i < count; i++)
                 scratch[i] = narrow((int) scratch[i], left / 2, prefixes[i]);
         }
-        for (int i = 0; i < count; i++)
-            scratch[i] = locate((int) scratch[i], hashes[i]);
-        long sum = 0;
-        for (int i = 0; i < count; i++) {
-            long at = (scratch[i] >>> ATTEMPT_BITS) / Long.SIZE * bits;
-            sum += word(at) + word(at + FIRST_BITS - 1) + word(at + bits) + word(at + bits + FIRST_BITS - 1);
+        // After two words to load, the scratch has four words for each key: its group's offset, its terms there and in the next, and its side.
+        int equations = 2 * count;
+        for (int i = 0, at = equations; i < count; i++, at += 4) {
+            long place = locate((int) scratch[i], hashes[i]);
+            long salted = salted(hashes[i], salt, (int) place & ATTEMPT_MASK);
+            long slot = place >>> ATTEMPT_BITS;
+            scratch[at] = slot / Long.SIZE * bits * Long.BYTES;
+            scratch[at + 1] = low(terms(salted), slot);
+            scratch[at + 2] = high(terms(salted), slot);
+            scratch[at + 3] = salted;
         }
-        Prefetch.keep(sum);
-        long held = 0;
-        for (int i = 0; i < count; i++) {
-            if (solves(scratch[i] >>> ATTEMPT_BITS, salted(hashes[i], salt, (int) scratch[i] & ATTEMPT_MASK)))
-                held |= 1L << i;
+        // Each bit rules out half of the keys that are left. Only the first waits for memory.
+        long held = Prefetch.firstBits(count);
+        for (int bit = 0; bit < bits && held != 0; bit++) {
+            int next = 0;
+            for (long left = held; left != 0; left &= left - 1) {
+                long offset = scratch[equations + 4 * Long.numberOfTrailingZeros(left)] + (long) bit * Long.BYTES;
+                scratch[next++] = offset;
+                scratch[next++] = offset + (long) bits * Long.BYTES;
+            }
+            words.gather(scratch, next);
+            next = 0;
+            for (long left = held; left != 0; left &= left - 1, next += 2) {
+                int i = Long.numberOfTrailingZeros(left);
+                int at = equations + 4 * i;
+                held ^= mismatch(scratch[next] & scratch[at + 1], scratch[next + 1] & scratch[at + 2],
+                        scratch[at + 3] >>> bit) << i;
+            }
         }
         return held;
     }
@@ -96,19 +112,32 @@ final class RibbonFilter implements Filter {
 
     private boolean solves(long slot, long salted) {
         long at = slot / Long.SIZE * bits;
-        int shift = (int) slot & (Long.SIZE - 1);
-        long terms = terms(salted);
-        long low = terms << shift;
-        long high = terms >>> 1 >>> (Long.SIZE - 1 - shift);
+        long low = low(terms(salted), slot);
+        long high = high(terms(salted), slot);
         return mismatches(at, low, high, salted, 0, FIRST_BITS) == 0
                 && mismatches(at, low, high, salted, FIRST_BITS, bits) == 0;
+    }
+
+    /** The terms that lie in a slot's own group. */
+    private static long low(long terms, long slot) {
+        return terms << (slot % Long.SIZE);
+    }
+
+    /** Those in the next group. */
+    private static long high(long terms, long slot) {
+        return terms >>> 1 >>> (Long.SIZE - 1 - slot % Long.SIZE);
     }
 
     private long mismatches(long at, long low, long high, long expected, int fromBit, int toBit) {
         long wrong = 0;
         for (int bit = fromBit; bit < toBit; bit++)
-            wrong |= Long.bitCount((word(at + bit) & low) ^ (word(at + bits + bit) & high)) ^ (expected >>> bit);
-        return wrong & 1;
+            wrong |= mismatch(word(at + bit) & low, word(at + bits + bit) & high, expected >>> bit);
+        return wrong;
+    }
+
+    /** 0 if some terms add up to a number's lowest bit, and otherwise 1. */
+    private static long mismatch(long low, long high, long expected) {
+        return (Long.bitCount(low ^ high) ^ expected) & 1;
     }
 
     private long word(long index) {

@@ -42,7 +42,7 @@ class FilterTest {
         var file = new RunFile(Files.write(root.resolve(FILE), out.toByteArray()), false, () -> {});
         Filter filter = Filter.read(new RunInfo("T", FILE, 1, 1, false, 1, 0, kind, 20, 0, 0, 0, 0),
                 new Region(file, 0, sums, new PageCache(sums.pages())));
-        long[] scratch = new long[Prefetch.ROWS];
+        long[] scratch = new Prefetch().places;
         int held = 0;
         for (int i = 0; i < keys; i++) {
             long[] twoPrefixes = {prefixes[0], prefixes[i]};
@@ -55,5 +55,18 @@ class FilterTest {
         Random random = new Random(3);
         assertThat(random.longs(1_000_000).filter(hash -> filter.mayHold(random.nextLong(), hash)).count())
                 .isLessThan(maxPerMillion);
+        for (int window = 0; window < 2_000; window++) {
+            int count = 1 + random.nextInt(Prefetch.ROWS);
+            long[] somePrefixes = new long[count];
+            long[] someHashes = new long[count];
+            long oneByOne = 0;
+            for (int i = 0; i < count; i++) {
+                int key = random.nextInt(keys);
+                somePrefixes[i] = prefixes[key];
+                someHashes[i] = random.nextBoolean() ? hashes[key] : random.nextLong();
+                if (filter.mayHold(somePrefixes[i], someHashes[i])) oneByOne |= 1L << i;
+            }
+            assertThat(filter.mayHold(somePrefixes, someHashes, count, scratch)).isEqualTo(oneByOne);
+        }
     }
 }
