@@ -136,6 +136,11 @@ class Ledger:
         """Blocks an account's debits, or allows them again. It binds every request that begins after its outcome."""
         return await self._write(f"/v1/accounts/{_escaped(account)}/updates", key, {"status": status}, timeout)
 
+    async def set_terms(self, key: str, merchant: str, terms: api.PayoutTerms, *,
+                        timeout: float | None = None) -> Outcome[api.AccountUpdate]:
+        """Replaces a merchant's payout terms. They bind every request that begins after its outcome."""
+        return await self._write(f"/v1/accounts/{_escaped(merchant)}/updates", key, {"terms": terms}, timeout)
+
     async def report(self, notification: api.ProcessorNotification, *,
                      timeout: float | None = None) -> Outcome[api.Receipt]:
         """Passes on what a processor said. It needs `webhook_secret`."""
@@ -211,6 +216,10 @@ class Ledger:
                   limit: int = _PAGE_ROWS, timeout: float | None = None) -> Pages[api.StatementLine, api.StatementPage]:
         query = {"from": from_, "to": to, "order": order, "limit": limit}
         return self._list(f"/v1/accounts/{_escaped(account)}/entries", query, timeout)
+
+    async def payable(self, merchant: str, *, timeout: float | None = None) -> api.Payable:
+        """What a merchant may spend under its payout terms."""
+        return cast(api.Payable, await self._get(f"/v1/accounts/{_escaped(merchant)}/payable", {}, "payable", timeout))
 
     async def trial_balance(self, *, from_: Time | None = None, to: Time | None = None,
                             timeout: float | None = None) -> api.TrialBalance:

@@ -7,6 +7,23 @@ Metadata = dict[str, str]
 AccountStatus = Literal["active", "debits_blocked"]
 
 
+class PayoutTerms(TypedDict, total=False):
+    """How much of a merchant's sales it may not spend yet. A field that a request omits is 0."""
+    delay_days: int
+    reserve_bps: int
+    reserve_days: int
+
+
+class Payable(TypedDict):
+    id: str
+    currency: str
+    available: int
+    delayed: int
+    reserved: int
+    payable: int
+    terms: NotRequired[PayoutTerms]
+
+
 class NewAccount(TypedDict):
     id: str
     kind: Literal["customer", "merchant", "internal"]
@@ -33,6 +50,7 @@ class Account(PastAccount):
     # A read has these, and the answer to its creation does not.
     pending: NotRequired[int]
     status: NotRequired[AccountStatus]
+    terms: NotRequired[PayoutTerms]
 
 
 class AccountUpdate(TypedDict):
@@ -40,6 +58,7 @@ class AccountUpdate(TypedDict):
     kind: str
     currency: str
     status: AccountStatus
+    terms: NotRequired[PayoutTerms]
 
 
 class _Labelled(TypedDict):

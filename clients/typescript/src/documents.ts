@@ -31,11 +31,27 @@ export interface Account extends PastAccount {
   /** What it can spend: `balance + credit_limit - held - owed - pending`. */
   available: bigint;
   status: AccountStatus;
+  /** Only if they withhold something. */
+  terms?: Required<PayoutTerms>;
+}
+
+/** How much of a merchant's sales it may not spend yet. A field that a request omits is 0. */
+export interface PayoutTerms {
+  delay_days?: number;
+  reserve_bps?: number;
+  reserve_days?: number;
+}
+
+export interface Payable extends Pick<Account, 'id' | 'currency' | 'available' | 'terms'> {
+  delayed: bigint;
+  reserved: bigint;
+  /** `available - delayed - reserved`, and at least 0. */
+  payable: bigint;
 }
 
 export type AccountStatus = 'active' | 'debits_blocked';
 
-export interface AccountUpdate extends Pick<Account, 'id' | 'kind' | 'currency' | 'status'> {
+export interface AccountUpdate extends Pick<Account, 'id' | 'kind' | 'currency' | 'status' | 'terms'> {
   reference?: string;
 }
 

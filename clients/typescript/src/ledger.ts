@@ -14,6 +14,7 @@ import {
   readPage,
   readPartitions,
   readPastAccount,
+  readPayable,
   readReceipt,
   readStatementPage,
   readTrialBalance,
@@ -164,6 +165,16 @@ export class Ledger {
     return this.#write(`/v1/accounts/${escaped(account)}/updates`, key, { status }, options);
   }
 
+  /** Replaces a merchant's payout terms. They bind every request that begins after its outcome. */
+  setTerms(
+    key: string,
+    merchant: string,
+    terms: api.PayoutTerms,
+    options?: CallOptions,
+  ): Promise<Outcome<api.AccountUpdate>> {
+    return this.#write(`/v1/accounts/${escaped(merchant)}/updates`, key, { terms }, options);
+  }
+
   /** Passes on what a processor said. It needs `webhookSecret`. */
   report(notification: api.ProcessorNotification, options?: CallOptions): Promise<Outcome<api.Receipt>> {
     const signingKey = this.#signingKey;
@@ -243,6 +254,11 @@ export class Ledger {
 
   statement(account: string, options?: ListOptions): Pages<api.StatementLine, api.StatementPage> {
     return this.#list(`/v1/accounts/${escaped(account)}/entries`, {}, options, readStatementPage);
+  }
+
+  /** What a merchant may spend under its payout terms. */
+  payable(merchant: string, options?: CallOptions): Promise<api.Payable> {
+    return this.#get(`/v1/accounts/${escaped(merchant)}/payable`, {}, options?.timeoutMs, readPayable);
   }
 
   trialBalance({ from, to, timeoutMs }: Period = {}): Promise<api.TrialBalance> {

@@ -1,6 +1,6 @@
 // Each reads the body of a yes, and gives undefined for one that is not the ledger's.
 
-import type { Account, FirstAnswer, PastAccount, Receipt, StatementPage, TrialBalance } from './documents.js';
+import type { Account, FirstAnswer, PastAccount, Payable, Receipt, StatementPage, TrialBalance } from './documents.js';
 import { isObject, type JsonObject } from './outcome.js';
 
 export function readId(body: JsonObject): string | undefined {
@@ -41,6 +41,10 @@ function withSums<T>(body: unknown, ...fields: string[]): T | undefined {
   if (!isObject(body)) return undefined;
   const sums = fields.map((field) => [field, readSum(body, field)]);
   return sums.some(([, sum]) => sum === undefined) ? undefined : { ...body, ...Object.fromEntries(sums) };
+}
+
+export function readPayable(body: JsonObject): Payable | undefined {
+  return withSums(body, 'available', 'delayed', 'reserved', 'payable');
 }
 
 export function readPage<P>(body: JsonObject): P | undefined {

@@ -44,7 +44,7 @@ paths:
   /v1/accounts/{id}/updates:
     post:
       operationId: updateAccount
-      summary: Block an account's debits, or allow them again
+      summary: Block an account's debits or allow them again, or set a merchant's payout terms
       description: It binds every request that begins after its answer. Refunds, requests with `allow_owed` and the processor's facts still apply.
       parameters:
         - $ref: '#/components/parameters/id'
@@ -57,14 +57,15 @@ paths:
               type: object
               additionalProperties: false
               title: AccountUpdateRequest
-              required: [status]
+              description: It needs either `status` or `terms`. Terms replace the old ones, and any account but a merchant gets 422 `wrong_account_kind`.
               properties:
                 status: {$ref: '#/components/schemas/AccountStatus'}
+                terms: {$ref: '#/components/schemas/PayoutTerms'}
                 metadata: {$ref: '#/components/schemas/Metadata'}
                 reference: {$ref: '#/components/schemas/Reference'}
       responses:
         '201':
-          description: The account's new status.
+          description: The account's status, and its terms if they were set.
           content:
             application/json:
               schema:
@@ -77,7 +78,37 @@ paths:
                   allow_negative: {type: boolean}
                   currency: {$ref: '#/components/schemas/Currency'}
                   status: {$ref: '#/components/schemas/AccountStatus'}
+                  terms: {$ref: '#/components/schemas/PayoutTerms'}
                   reference: {$ref: '#/components/schemas/Reference'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/accounts/{id}/payable:
+    get:
+      operationId: getPayable
+      summary: Read what a merchant may spend under its payout terms
+      description: Holds everything acknowledged before the read began. Any account but a merchant gets 422 `wrong_account_kind`.
+      parameters:
+        - $ref: '#/components/parameters/id'
+      responses:
+        '200':
+          description: The sums.
+          content:
+            application/json:
+              schema:
+                type: object
+                title: Payable
+                required: [id, currency, available, delayed, reserved, payable]
+                properties:
+                  id: {type: string}
+                  currency: {$ref: '#/components/schemas/Currency'}
+                  available: {$ref: '#/components/schemas/Sum'}
+                  available_text: {$ref: '#/components/schemas/IntegerText'}
+                  delayed: {$ref: '#/components/schemas/Sum', description: The sales that are younger than `delay_days`.}
+                  delayed_text: {$ref: '#/components/schemas/IntegerText'}
+                  reserved: {$ref: '#/components/schemas/Sum', description: 'The reserve on the other sales that are younger than `reserve_days`, rounded up.'}
+                  reserved_text: {$ref: '#/components/schemas/IntegerText'}
+                  payable: {$ref: '#/components/schemas/Sum', description: 'available - delayed - reserved, and at least 0'}
+                  payable_text: {$ref: '#/components/schemas/IntegerText'}
+                  terms: {$ref: '#/components/schemas/PayoutTerms'}
         default: {$ref: '#/components/responses/Problem'}
   /v1/accounts/{id}/sub_accounts:
     get:
@@ -1706,6 +1737,14 @@ components:
       additionalProperties: {type: string, maxLength: 500}
     AccountKind: {type: string, enum: [customer, merchant, internal, fees, funding, disputes, owed, processor]}
     AccountStatus: {type: string, enum: [active, debits_blocked]}
+    PayoutTerms:
+      type: object
+      additionalProperties: false
+      description: How much of a merchant's sales it may not spend yet. A field that a request omits is 0. An account shows them only if they withhold something.
+      properties:
+        delay_days: {type: integer, minimum: 0, maximum: 180, description: Sales of fewer UTC days ago are withheld whole.}
+        reserve_bps: {type: integer, minimum: 0, maximum: 10000, description: The share of the other sales that is withheld. 1000 is 10%.}
+        reserve_days: {type: integer, minimum: 0, maximum: 180, description: 'For how long that share is withheld. With a reserve, it must exceed `delay_days`.'}
     Reference: {type: string, pattern: '^[ -~]{1,255}$', description: What the transaction can be found by for ever. It need not be unique.}
     Processor:
       type: string
@@ -1746,6 +1785,7 @@ components:
         kind: {$ref: '#/components/schemas/AccountKind'}
         allow_negative: {type: boolean, description: True or absent.}
         status: {$ref: '#/components/schemas/AccountStatus'}
+        terms: {$ref: '#/components/schemas/PayoutTerms'}
         currency: {$ref: '#/components/schemas/Currency'}
         balance: {$ref: '#/components/schemas/Sum'}
         balance_text: {$ref: '#/components/schemas/IntegerText'}

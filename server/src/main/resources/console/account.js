@@ -3,6 +3,7 @@
 import { get, path, post } from './api.js';
 import { endOf, rangeForm } from './period.js';
 import { place } from './place.js';
+import { termsCard } from './terms.js';
 import { attempt, badge, card, count, el, failure, heading, idLink, money, muted, pagedTable, table, tile, time, words } from './ui.js';
 
 const PAGE_SIZE = 50;
@@ -53,8 +54,8 @@ function blockButton({ id, status }) {
 
 export async function accountPage(id, choice = {}) {
   const account = await get(path`/v1/accounts/${id}`);
-  const [entries, parts] = await Promise.all([statement(account, choice).catch(failure),
-    get(path`/v1/accounts/${id}/sub_accounts`)]);
+  const [entries, parts, terms] = await Promise.all([statement(account, choice).catch(failure),
+    get(path`/v1/accounts/${id}/sub_accounts`), account.kind === 'merchant' && termsCard(account)]);
   const amount = value => money(value, account.currency);
   return [
     heading(`${words(account.kind)} account`, account.id, ['customer', 'merchant', 'internal'].includes(account.kind) && blockButton(account)),
@@ -64,6 +65,7 @@ export async function accountPage(id, choice = {}) {
       tile('Pending', amount(account.pending), 'until processors confirm it'),
       tile('Held', amount(account.held), 'by open holds'),
       tile('Owed', amount(account.owed), 'for refunds and disputes', account.owed ? 'warn' : 'plain')),
+    terms,
     el('div', { class: 'columns wide' }, card('Statement', statementForm(id, choice), entries),
       card('Sub-accounts', null, muted('Rights are what a shard may debit without asking another.'),
         table(['Shard', '>Balance', '>Rights'],

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.client.model.Account;
 import org.payledger.client.model.Net;
 import org.payledger.client.model.Payment;
+import org.payledger.client.model.PayoutTerms;
 import org.payledger.client.model.Receipt;
 import org.payledger.client.model.Split;
 import tools.jackson.core.JsonParser;
@@ -88,6 +89,7 @@ final class Documents {
         String id = null, kind = null, currency = null;
         BigInteger balance = null, available = null, held = null, owed = null, pending = null;
         Account.Status status = null;
+        PayoutTerms terms = null;
         boolean allowNegative = false;
         Long creditLimit = null;
         Integer subAccounts = null;
@@ -103,6 +105,7 @@ final class Documents {
                 case "pending" -> pending = json.getBigIntegerValue();
                 case "status" ->
                     status = text(json).equals("active") ? Account.Status.ACTIVE : Account.Status.DEBITS_BLOCKED;
+                case "terms" -> terms = terms(json);
                 case "allow_negative" -> allowNegative = json.getBooleanValue();
                 case "credit_limit" -> creditLimit = json.getLongValue();
                 case "sub_accounts" -> subAccounts = json.getIntValue();
@@ -110,7 +113,20 @@ final class Documents {
             }
         }
         return new Account(got(json, id), got(json, kind), got(json, currency), got(json, balance), available,
-                held, owed, got(json, creditLimit), got(json, subAccounts), pending, status, allowNegative);
+                held, owed, got(json, creditLimit), got(json, subAccounts), pending, status, allowNegative, terms);
+    }
+
+    private static PayoutTerms terms(JsonParser json) {
+        Integer delayDays = null, reserveBps = null, reserveDays = null;
+        for (String name = firstName(json); name != null; name = nextName(json)) {
+            switch (name) {
+                case "delay_days" -> delayDays = json.getIntValue();
+                case "reserve_bps" -> reserveBps = json.getIntValue();
+                case "reserve_days" -> reserveDays = json.getIntValue();
+                default -> json.skipChildren();
+            }
+        }
+        return new PayoutTerms(got(json, delayDays), got(json, reserveBps), got(json, reserveDays));
     }
 
     /** Reads the API's own form by position, since the JDK's parser takes longer than all the rest of a payment. */

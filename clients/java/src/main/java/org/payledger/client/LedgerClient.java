@@ -39,7 +39,9 @@ import org.payledger.client.model.NewTransaction;
 import org.payledger.client.model.NewTransfer;
 import org.payledger.client.model.Notification;
 import org.payledger.client.model.Page;
+import org.payledger.client.model.Payable;
 import org.payledger.client.model.Payment;
+import org.payledger.client.model.PayoutTerms;
 import org.payledger.client.model.Receipt;
 import org.payledger.client.model.Refund;
 import org.payledger.client.model.Snapshot;
@@ -157,6 +159,11 @@ public final class LedgerClient {
         return write(Query.of("/v1/accounts/%s/updates", account), key, Map.of("status", status), Shape.UPDATE);
     }
 
+    /** Replaces a merchant's payout terms. They bind every request that begins after its outcome. */
+    public CompletableFuture<Outcome<AccountUpdate>> setTerms(String key, String merchant, PayoutTerms terms) {
+        return write(Query.of("/v1/accounts/%s/updates", merchant), key, Map.of("terms", terms), Shape.UPDATE);
+    }
+
     /** Passes on what a processor said. It needs the {@linkplain ClientBuilder#webhookSecret webhook secret}. */
     public CompletableFuture<Outcome<Receipt>> report(Notification notification) {
         return dispatcher.report(notification, timeout, Shape.RECEIPT);
@@ -177,6 +184,10 @@ public final class LedgerClient {
 
     public CompletableFuture<Optional<Account>> accountAsync(String id, Instant asOf) {
         return askAccount(id, asOf).future();
+    }
+
+    public Payable payable(String merchant) {
+        return as(Payable.class).apply(get(Query.of("/v1/accounts/%s/payable", merchant).text(), "payable"));
     }
 
     public List<SubAccount> subAccounts(String account) {

@@ -9,16 +9,19 @@ import org.payledger.tools.cli.ClusterOptions;
 import org.payledger.tools.cli.CommandFailure;
 import org.payledger.tools.cli.Money;
 import org.payledger.tools.cli.Output;
+import org.payledger.tools.lookup.PayableCommand;
 import org.payledger.tools.lookup.Views;
 import org.payledger.tools.money.BlockCommand;
+import org.payledger.tools.money.TermsCommand;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code payledger account}. */
-@Command(name = "account", description = "Create accounts, singly or from a CSV file, and block them.", subcommands = {
-        AccountCommand.Create.class, ImportCommand.class, BlockCommand.Block.class, BlockCommand.Unblock.class})
+@Command(name = "account", description = "Create accounts, singly or from a CSV file, block them, and set payout terms.", subcommands = {
+        AccountCommand.Create.class, ImportCommand.class, BlockCommand.Block.class, BlockCommand.Unblock.class,
+        TermsCommand.class, PayableCommand.class})
 public final class AccountCommand {
     @Command(name = "create", description = "Create one account. Repeating the command changes nothing.")
     static final class Create implements Runnable {

@@ -12,7 +12,9 @@ import org.payledger.client.model.Account;
 import org.payledger.client.model.AccountUpdate;
 import org.payledger.client.model.Entry;
 import org.payledger.client.model.Hold;
+import org.payledger.client.model.Payable;
 import org.payledger.client.model.Payment;
+import org.payledger.client.model.PayoutTerms;
 import org.payledger.client.model.Refund;
 import org.payledger.client.model.Split;
 import org.payledger.client.model.Transaction;
@@ -34,13 +36,28 @@ public final class Views {
                     .money("balance", account.balance()).money("available", account.available());
             output.fields(fields.unlessZero("held", account.held()).unlessZero("owed", account.owed())
                     .unlessZero("pending", account.pending()).text("status", account.status())
+                    .text("terms", words(account.terms()))
                     .unlessZero("credit limit", account.creditLimit()).text("sub-accounts", account.subAccounts()).all);
         });
     }
 
     public void update(AccountUpdate update) {
         output.print(update,
-                () -> output.fields(new Fields("").text("id", update.id()).text("status", update.status()).all));
+                () -> output.fields(new Fields("").text("id", update.id()).text("status", update.status())
+                        .text("terms", words(update.terms())).all));
+    }
+
+    public void payable(Payable sums) {
+        output.print(sums, () -> output.fields(new Fields(sums.currency()).text("id", sums.id())
+                .text("terms", words(sums.terms())).money("available", sums.available())
+                .money("delayed", sums.delayed()).money("reserved", sums.reserved())
+                .money("payable", sums.payable()).all));
+    }
+
+    private static @Nullable String words(@Nullable PayoutTerms terms) {
+        if (terms == null) return null;
+        return "delay of " + terms.delayDays() + " days, reserve of " + terms.reserveBps() + " bps for "
+                + terms.reserveDays() + " days";
     }
 
     public void payment(Payment payment) {

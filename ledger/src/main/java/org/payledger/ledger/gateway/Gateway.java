@@ -16,6 +16,8 @@ import org.payledger.ledger.gateway.accounts.Balance;
 import org.payledger.ledger.gateway.accounts.BalanceReads;
 import org.payledger.ledger.gateway.accounts.Creation;
 import org.payledger.ledger.gateway.accounts.Invitations;
+import org.payledger.ledger.gateway.accounts.Payable;
+import org.payledger.ledger.gateway.accounts.Payables;
 import org.payledger.ledger.gateway.accounts.PrerequisiteFetcher;
 import org.payledger.ledger.gateway.accounts.SubAccount;
 import org.payledger.ledger.gateway.accounts.SubAccountReads;
@@ -272,6 +274,11 @@ public final class Gateway {
 
     public CompletableFuture<Optional<AccountView>> account(String id) {
         return reads.account(id);
+    }
+
+    /** What a merchant may spend under its payout terms. It needs cluster version 8. */
+    public CompletableFuture<Optional<Payable>> payable(String id) {
+        return new Payables(calls, spans).payable(id);
     }
 
     /** The home's part first. Unlike {@link #account}, this visits each active part by itself. */

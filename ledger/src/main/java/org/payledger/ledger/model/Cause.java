@@ -22,6 +22,16 @@ public sealed interface Cause {
         return null;
     }
 
+    /** The earlier payment whose money it may change. */
+    default @Nullable Earlier aboutPayment() {
+        return switch (this) {
+            case Notification notification -> notification.payment;
+            case Reported reported -> reported.payment;
+            case Refund refund -> refund.payment;
+            default -> null;
+        };
+    }
+
     /** Whether it is what a caller asked for, and not something that the ledger did along with that. */
     default boolean isAskedFor() {
         return switch (this) {
@@ -145,11 +155,15 @@ public sealed interface Cause {
     @Since(6)
     record Creation(AccountDefinition account) implements Cause {}
 
-    /** An account's status was set. It has no entries. */
+    /**
+     * An account's status or payout terms were set. It has no entries.
+     *
+     * @param terms present if they were set. The status is then the one that the account already had
+     */
     @Tag(14)
     @Since(6)
     record Update(String account, AccountKind kind, String currency, AccountStatus status,
-            Metadata metadata) implements Cause {}
+            Metadata metadata, @Since(8) @Nullable PayoutTerms terms) implements Cause {}
 
     /** An {@link Act}. It has no entries. */
     @Tag(60)

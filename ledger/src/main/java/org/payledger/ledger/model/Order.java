@@ -21,7 +21,7 @@ public sealed interface Order {
             case Release release -> release.hold;
             case Refund refund -> refund.payment;
             case Reversal reversal -> reversal.transaction;
-            case Payment _,Sale _,Transfer _,Legs _,Hold _,Update _ -> null;
+            case Payment _,Sale _,Transfer _,Legs _,Hold _,Update _,SetTerms _ -> null;
         };
     }
 
@@ -33,7 +33,7 @@ public sealed interface Order {
             case Refund refund ->
                 new Refund(other, refund.refund, refund.amount, refund.metadata, refund.ifShort, refund.merchant);
             case Reversal reversal -> new Reversal(other, reversal.metadata, reversal.ifShort);
-            case Payment _,Sale _,Transfer _,Legs _,Hold _,Update _ -> this;
+            case Payment _,Sale _,Transfer _,Legs _,Hold _,Update _,SetTerms _ -> this;
         };
     }
 
@@ -55,6 +55,7 @@ public sealed interface Order {
             case Transfer transfer -> Stream.of(transfer.from, transfer.to);
             case Legs legs -> legs.legs.stream().map(Leg::account);
             case Update update -> Stream.of(update.account);
+            case SetTerms set -> Stream.of(set.account);
             case Hold hold -> Stream.of(hold.customer, hold.merchant);
             case Capture _,Release _,Refund _,Reversal _ -> Stream.empty();
         };
@@ -230,4 +231,9 @@ public sealed interface Order {
     @Tag(10)
     @Since(6)
     record Update(String account, AccountStatus status, Metadata metadata) implements Order {}
+
+    /** Replaces a merchant's payout terms, on the same shard as an {@link Update}. */
+    @Tag(11)
+    @Since(8)
+    record SetTerms(String account, PayoutTerms terms, Metadata metadata) implements Order {}
 }

@@ -26,6 +26,13 @@ public record Recorded(int shard, long position, Transaction transaction) {
                 earlier.keyPrefix());
     }
 
+    /** By how much it changes each account's money that is not pending. */
+    public List<Leg> confirmed() {
+        return Leg.difference(
+                entries().stream().map(entry -> new Leg(entry.account(), entry.currency(), entry.amount())).toList(),
+                pending());
+    }
+
     /** By how much it changes each account's pending money. */
     public List<Leg> pending() {
         if (cause() instanceof Cause.Payment payment) {

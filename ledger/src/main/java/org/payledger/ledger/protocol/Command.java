@@ -125,6 +125,12 @@ public sealed interface Command {
     record Gather(String account, Counters home, Exact wanted,
             @Since(5) @Nullable Rank rank) implements Command, Relayed {}
 
+    /** A {@link Gather} of all that the part has, which also reports its sales. The reply is a {@link Reply.PartAndSales}. */
+    @Tag(77)
+    @Since(8)
+    record GatherSales(String account, Counters home, @Nullable Rank rank,
+            SalesWindow window) implements Command, Relayed {}
+
     /** To a home: gives rights to a part. */
     @Tag(10)
     record Ask(int shard, Need need, List<Evidence> evidence) implements Command {}

@@ -1,5 +1,7 @@
 package org.payledger.ledger.protocol;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Exact;
 import org.payledger.codec.Since;
 import org.payledger.codec.Tag;
@@ -24,9 +26,17 @@ public sealed interface Evidence {
     @Tag(3)
     record Yield(String account, int shard, Counters counters) implements Evidence {}
 
-    /** The home's counters, for a part. */
+    /**
+     * The home's counters, for a part.
+     *
+     * @param earned present if payout terms made the part give up its rights first: what it had earned by then
+     */
     @Tag(4)
-    record Grant(String account, Counters counters) implements Evidence {}
+    record Grant(String account, Counters counters, @Since(8) @Nullable Exact earned) implements Evidence {
+        public Grant(String account, Counters counters) {
+            this(account, counters, null);
+        }
+    }
 
     /**
      * At some instant during this request the account had no debt, and the part had by then taken in or been given this
@@ -57,6 +67,19 @@ public sealed interface Evidence {
     @Tag(12)
     @Since(6)
     record PaidAtOpening(String account, long amount, long time) implements Evidence {}
+
+    /**
+     * During this request, a merchant's other parts gave up their rights and reported these sales in all. It comes with their yields.
+     *
+     * @param home the shard that was the home, with the era of its counters. Together they change whenever the home moves
+     */
+    @Tag(13)
+    @Since(8)
+    record Sold(String account, int home, int era, SalesWindow window, RecentSales sales,
+            List<Part> parts) implements Evidence {
+        /** A part at the moment of its report. */
+        public record Part(int shard, Counters counters, Exact earned) {}
+    }
 
     /** Comes first. All that the command brings from other shards was learned at this time or later. */
     @Tag(8)

@@ -92,6 +92,7 @@ public final class FrameCheck {
                 counters(gather.home());
                 amount(gather.wanted());
             }
+            case Command.GatherSales gather -> counters(gather.home());
             case Command.Ask ask -> {
                 shard(ask.shard());
                 amount(ask.need().missing());
@@ -177,6 +178,10 @@ public final class FrameCheck {
             case Evidence.Opening opening -> shard(opening.shard());
             case Evidence.Yield yielded -> counters(yielded.counters());
             case Evidence.Grant grant -> counters(grant.counters());
+            case Evidence.Sold sold -> {
+                List.of(sold.sales().delayed(), sold.sales().reservable()).forEach(FrameCheck::amount);
+                sold.parts().forEach(part -> counters(part.counters()));
+            }
             case Evidence.Solvency solvency -> amount(solvency.inflow());
             case Evidence.Unknown _,Evidence.Bound _,Evidence.Exhausted _,Evidence.Swept _,Evidence.Status _,Evidence.PaidAtOpening _,Evidence.Dated _,Evidence.Amended _ ->
                 {

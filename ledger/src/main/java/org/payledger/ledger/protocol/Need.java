@@ -31,6 +31,11 @@ public record Need(String account, long debit, Exact missing, boolean forced, Co
         this(account, debit, missing, forced, counters, home, rank, null, null);
     }
 
+    /** Whether a block or payout terms may refuse it. */
+    public boolean isVoluntary() {
+        return !forced && purpose == null && debit > 0;
+    }
+
     public Need ranked(@Nullable Rank place) {
         return new Need(account, debit, missing, forced, counters, home, place, upTo, purpose);
     }

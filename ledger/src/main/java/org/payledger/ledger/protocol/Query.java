@@ -54,6 +54,15 @@ public sealed interface Query {
     @Tag(2)
     record PartOf(String account) implements Query {}
 
+    /** A home, with its own part's sales that its terms withhold now. */
+    @Tag(77)
+    @Since(8)
+    record HomeAndSales(String account) implements Query {}
+
+    @Tag(78)
+    @Since(8)
+    record PartAndSales(String account, SalesWindow window) implements Query {}
+
     @Tag(60)
     record OutlineOf(String account) implements Query {}
 

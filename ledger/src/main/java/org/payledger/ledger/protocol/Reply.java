@@ -167,6 +167,14 @@ public sealed interface Reply {
     @Tag(17)
     record OneHome(HomeView view) implements Reply {}
 
+    @Tag(77)
+    @Since(8)
+    record HomeAndSales(HomeView view, SalesWindow window, RecentSales sales) implements Reply {}
+
+    @Tag(78)
+    @Since(8)
+    record PartAndSales(Part part, RecentSales sales) implements Reply {}
+
     @Tag(60)
     record Outlined(Outline outline) implements Reply {}
 

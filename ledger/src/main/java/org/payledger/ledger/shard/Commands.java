@@ -154,6 +154,7 @@ final class Commands {
                 yield Reply.OK;
             }
             case Command.Gather gather -> state.spans.gather(gather);
+            case Command.GatherSales gather -> state.spans.gather(gather);
             case Command.Dated dated ->
                 state.fences.isOutdated(dated.since()) ? state.fences.refusal() : apply((Command) dated.command());
             case Command.Ask ask -> state.fences.isOutdated(ask.evidence())

@@ -94,6 +94,7 @@ public final class ComparedQueries {
             case Query.Find _,Query.FindSmall _,Query.FindKey _,Query.ClaimOf _,Query.Timeline _,Query.SealAt _ -> true;
             case Query.Indexed _,Query.Summing _,Query.ChargeIndex _,Query.ChargeFile _,Query.ListedUse _ -> true;
             case Query.Entries _,Query.EarlierEntries _,Query.Records _,Query.Cases _,Query.GetRegister _ -> true;
+            case Query.HomeAndSales _,Query.PartAndSales _ -> true;
             case Query.Claims _,Query.Packed _,Query.FormerHomes _ -> true;
             case Query.Aided aided -> isCompared(aided.inner());
             default -> false;

@@ -11,6 +11,7 @@ import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.Move;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.protocol.SalesWindow;
 import org.payledger.ledger.shard.recovery.RivalResults;
 import org.payledger.ledger.shard.state.Effort;
 import org.payledger.ledger.shard.state.Evicted;
@@ -91,6 +92,9 @@ final class Queries {
             case Query.HomeOf(String id, long asOf, _) ->
                 state.lost.asSoundHome(SlotMap.slotOf(id), () -> state.accounts.home(id, asOf));
             case Query.PartOf(String id) -> state.spans.part(id);
+            case Query.HomeAndSales(String id) ->
+                state.lost.asSoundHome(SlotMap.slotOf(id), () -> state.postings.withholding.home(id));
+            case Query.PartAndSales(String id, SalesWindow window) -> state.spans.partAndSales(id, window);
             case Query.OutlineOf(String id) ->
                 state.lost.asSoundHome(SlotMap.slotOf(id), () -> state.accounts.outline(id));
             case Query.SharesOf(List<String> ids) -> state.spans.shares(ids);

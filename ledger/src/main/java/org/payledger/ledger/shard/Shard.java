@@ -103,6 +103,9 @@ public final class Shard {
         boolean reachesVersion6 = version.atLeast(RuleVersion.V0_6) && !state.header.follows(RuleVersion.V0_6);
         boolean hadVersion7 = state.header.follows(RuleVersion.V0_7);
         if (version.atLeast(RuleVersion.V0_7) && !hadVersion7) state.oldRecords.noteUpgrade();
+        if (version.atLeast(RuleVersion.V0_8) && !state.header.follows(RuleVersion.V0_8)
+                && state.journal.lastPosition() > 0)
+            state.postings.sales.noteUpgrade();
         state.header.enter(version);
         if (reachesVersion6) state.turnovers.noteUpgrade();
         state.lost.milestones.beginEntry(leaderClockMicros, stopwatch);

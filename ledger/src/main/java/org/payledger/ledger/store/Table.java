@@ -41,7 +41,9 @@ public enum Table {
     /** A slot, the first bits of a key hash and a list's place to a filter of old uses, from cluster version 6. Inserted once, read by range. */
     USE_FILTERS(false),
     /** Any journal position, and a time, to the uses of one filter, from cluster version 6. */
-    USE_LISTS(false);
+    USE_LISTS(false),
+    /** Slot, account id and a day's place among 200 to what gives a merchant's sales of that day, from cluster version 8. It never moves. */
+    SALES(false);
 
     private final boolean expires;
 

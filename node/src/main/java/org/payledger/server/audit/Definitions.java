@@ -2,12 +2,14 @@ package org.payledger.server.audit;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Exact;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountStatus;
 import org.payledger.ledger.model.Accounts;
 import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.PayoutTerms;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Home;
@@ -16,12 +18,14 @@ import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
 
-/** Checks what an account's row holds beside its sums: its definition, its status and its debt. */
+/** Checks what an account's row holds beside its sums: its definition, its status, its payout terms and its debt. */
 final class Definitions {
     private final Findings findings;
     private final Sample sample;
     /** The accounts whose status is not that of their latest record so far, which is given. A later record may explain it. */
     private final Map<String, AccountStatus> unexplained = new LinkedHashMap<>();
+    /** The same for their terms. */
+    private final Map<String, PayoutTerms> unexplainedTerms = new LinkedHashMap<>();
     private @Nullable Arrivals arrivals;
 
     Definitions(Findings findings, Sample sample) {
@@ -39,8 +43,11 @@ final class Definitions {
             case Cause.Creation(AccountDefinition defined) when sample.includes(view, position)
                     || findings.hasHad(Finding.Kind.STATE) ->
                 checkCreation(view, defined, time);
-            case Cause.Update update ->
-                noteStatus(update.account(), homeSince(view, update.account(), time), update.status());
+            case Cause.Update update -> {
+                Home home = homeSince(view, update.account(), time);
+                noteStatus(update.account(), home, update.status());
+                if (update.terms() != null) noteTerms(update.account(), home, update.terms());
+            }
             case Cause.Shortfall _ -> {
                 Recorded loan = Sequels.recordOf(view, findings.shard(), position);
                 if (loan != null) checkDebt(view, loan.entries().getLast().account(), time);
@@ -54,12 +61,15 @@ final class Definitions {
     void conclude() {
         unexplained.forEach(
                 (account, status) -> report(account, "is not stored as " + status + ", as the journal has it"));
-        unexplained.clear();
+        unexplainedTerms.forEach(
+                (account, terms) -> report(account, "is not stored with " + terms + ", as the journal has it"));
+        skip();
     }
 
     /** Says that some records have left the nodes before they were read. */
     void skip() {
         unexplained.clear();
+        unexplainedTerms.clear();
     }
 
     private void checkCreation(StoreReader view, AccountDefinition defined, long time) {
@@ -76,6 +86,7 @@ final class Definitions {
                 || home.creditLimit() != defined.creditLimit())
             report(account, "is not stored with the time, opening balance and credit limit that it was created with");
         if (home.created() > 0) noteStatus(account, home, AccountStatus.ACTIVE);
+        if (home.created() > 0) noteTerms(account, home, PayoutTerms.NONE);
         if (home.debt().signum() != 0) checkDebt(view, account, time);
     }
 
@@ -83,6 +94,12 @@ final class Definitions {
         if (home == null || home.status() == recorded) unexplained.remove(account);
         else
             unexplained.put(account, recorded);
+    }
+
+    private void noteTerms(String account, @Nullable Home home, PayoutTerms recorded) {
+        if (home == null || Objects.equals(home.terms(), recorded.orNull())) unexplainedTerms.remove(account);
+        else
+            unexplainedTerms.put(account, recorded);
     }
 
     /** The sums of {@code owed:} are checked like any account's. Those on other shards are not at hand. */

@@ -61,6 +61,8 @@ final class JournalReader {
     /** The cause of the last record, until the checks that read the view again are done. They go on in the next view if need be. */
     private @Nullable Cause unfinished;
     private boolean holdCounted;
+    private boolean saleCounted;
+    private @Nullable SalesCheck sales;
     /** By their last positions, the eras whose holds' ends are counted in {@link ClosingSums}. */
     private final NavigableMap<Long, Era> closed = new TreeMap<>();
     private boolean isClosing;
@@ -103,6 +105,11 @@ final class JournalReader {
         JournalReader reader = new JournalReader(findings, (Observer) null);
         reader.position = position;
         return reader;
+    }
+
+    /** Shows it the following records too. */
+    void feed(SalesCheck check) {
+        sales = check;
     }
 
     long position() {
@@ -197,6 +204,7 @@ final class JournalReader {
             pending.forEach(change -> add(change.account(), change.currency(), Figure.PENDING, change.amount(), sink));
         unfinished = cause;
         holdCounted = false;
+        saleCounted = false;
         checkInView(view, cause, sink);
     }
 
@@ -213,6 +221,8 @@ final class JournalReader {
     }
 
     private void checkInView(StoreReader view, Cause cause, Figure.Sink sink) {
+        if (sales != null && !saleCounted) sales.add(view, position, record, cause);
+        saleCounted = true;
         for (int i = 0; i < record.legCount(); i++) {
             String currency = record.leg(i).currency;
             if (i == 0 || !currency.equals(record.leg(i - 1).currency)) checkSum(view, currency);

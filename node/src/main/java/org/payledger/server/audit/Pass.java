@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Exact;
+import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.shard.accounts.AccountRow;
 import org.payledger.ledger.shard.state.Evicted;
@@ -52,6 +53,7 @@ final class Pass {
     private final StoredAccount stored;
     private final RunningBalances balances;
     private @Nullable JournalReader second;
+    private @Nullable SalesCheck sales;
     private long seenPosition = -1;
     private boolean filesChecked;
     private boolean balancesChecked;
@@ -139,6 +141,7 @@ final class Pass {
             first = reader;
             floor = view.catalogue.floor();
             definitions.skip();
+            sales = null;
             second = null;
             tallies = new Tallies(suspects::get);
             suspects.clear();
@@ -148,14 +151,17 @@ final class Pass {
         }
     }
 
-    private boolean checkBalances(StoreReader view, long deadlineNanos) {
+    private boolean checkBalances(HotReader view, long deadlineNanos) {
         if (second == null) {
+            if (sales == null) sales = new SalesCheck(findings, view, floor == 0 ? 0 : view.catalogue.floorTime());
+            first.feed(sales);
             if (!balances.load(view, deadlineNanos)) return false;
             Figure.Sink sink = balances.beside(sketch);
             if (!readWholePart(view, sink, deadlineNanos) || !read(first, view, sink, deadlineNanos)) return false;
             definitions.conclude();
-            compareSlots(view, deadlineNanos);
+            compareSlots(view, sales, deadlineNanos);
             if (nextSlot < SlotMap.SLOTS) return false;
+            sales.conclude(view, suspects);
             if (suspects.isEmpty()) return true;
             limitSuspects();
             if (floor > 0) {
@@ -194,24 +200,26 @@ final class Pass {
         return atEnd;
     }
 
-    private void compareSlots(StoreReader view, long deadlineNanos) {
+    private void compareSlots(StoreReader view, SalesCheck sold, long deadlineNanos) {
         if (nextSlot == SlotMap.SLOTS) return;
         beginSlot();
+        sold.beginRows();
         boolean[] late = {false};
         view.scan(Table.ACCOUNTS, firstKeyOf(nextSlot), (key, value) -> {
             if (RowKeys.slotOf(key) != nextSlot) {
-                endSlotsBefore(Math.min(RowKeys.slotOf(key), SlotMap.SLOTS));
+                endSlotsBefore(Math.min(RowKeys.slotOf(key), SlotMap.SLOTS), sold);
                 late[0] = System.nanoTime() - deadlineNanos >= 0;
                 if (late[0] || nextSlot == SlotMap.SLOTS) return false;
             }
             if (stored.name(key, 0, key.length).load(value, 0, value.length)) {
                 sketch.subtract(stored);
                 rights.check(view, stored, Exact.ZERO);
+                if (stored.kind == AccountKind.MERCHANT) sold.subtract(view, key, value);
             }
             accountsInSlot++;
             return true;
         });
-        if (!late[0] && nextSlot < SlotMap.SLOTS) endSlotsBefore(SlotMap.SLOTS);
+        if (!late[0] && nextSlot < SlotMap.SLOTS) endSlotsBefore(SlotMap.SLOTS, sold);
     }
 
     private long position() {
@@ -224,11 +232,12 @@ final class Pass {
     }
 
     /** Judges the slot whose rows have been read, and the empty ones that follow it. */
-    private void endSlotsBefore(int end) {
+    private void endSlotsBefore(int end, SalesCheck sold) {
         sketch.endRows(nextSlot);
         accounts += accountsInSlot;
         for (; nextSlot < end; nextSlot++) {
             if (!sketch.agrees(nextSlot)) suspects.set(nextSlot);
+            sold.endRows(nextSlot);
         }
         beginSlot();
     }

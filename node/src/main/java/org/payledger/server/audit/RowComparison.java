@@ -1,5 +1,7 @@
 package org.payledger.server.audit;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -22,6 +24,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Origin;
+import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.shard.state.Evicted;
 import org.payledger.ledger.shard.state.HotReader;
@@ -162,6 +165,10 @@ final class RowComparison {
     }
 
     private void step(List<Integer> holders, Duration budget) {
+        // Release 0.7.0 has no such table to be asked about.
+        if (tables.size() > 1
+                && site.ask(gateway -> completedFuture(gateway.clusterVersion())).join() < Gateway.VERSION_8)
+            tables.remove(Table.SALES);
         // A time names its views, and an idle shard tells the same clock to everyone who compares it.
         long time = site.ask(gateway -> gateway.status(shard)).join().clock() + lead.toNanos() / 1000
                 + ThreadLocalRandom.current().nextLong(SPREAD_MICROS);

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.Ids;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.shard.accounts.SalesDays;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
@@ -67,12 +68,14 @@ public final class RowProof implements Proof.Check, Findings.Subjects {
     public void account(String id) {
         found.add(Table.ACCOUNTS, WrongRows.only(RowKeys.account(id)));
         found.add(Table.SPANS, WrongRows.only(RowKeys.account(id)));
+        found.add(Table.SALES, WrongRows.startingWith(SalesDays.prefix(RowKeys.account(id))));
         found.add(Table.MARKS, WrongRows.startingWith(RowKeys.marks(id)));
     }
 
     @Override
     public void slot(int slot) {
         found.add(Table.ACCOUNTS, WrongRows.startingWith(Pass.firstKeyOf(slot)));
+        found.add(Table.SALES, WrongRows.startingWith(Pass.firstKeyOf(slot)));
     }
 
     @Override

@@ -49,6 +49,7 @@ import org.payledger.ledger.protocol.Mended;
 import org.payledger.ledger.protocol.Sums;
 import org.payledger.ledger.shard.accounts.AccountRow;
 import org.payledger.ledger.shard.accounts.ReplacedRows;
+import org.payledger.ledger.shard.accounts.SalesDays;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
@@ -298,6 +299,20 @@ class AuditTest {
             store.put(Table.MARKS, mark.getFirst(), Codec.of(Exact.class).encode(ONE));
         }
         assertThat(verify()).containsExactly("1 BALANCE account c8");
+    }
+
+    @Test
+    void alteredSalesOfADayAreFound() {
+        synchronized (rig.ledger) {
+            Store store = rig.nodes.get(1).stores.get(homeOf("c2"));
+            Codec<SalesDays.Day> days = Codec.of(SalesDays.Day.class);
+            List<byte[]> keys = new ArrayList<>();
+            store.scan(Table.SALES, SalesDays.prefix(RowKeys.account("m")), (key, _) -> !keys.add(key));
+            SalesDays.Day day = days.decode(requireNonNull(store.get(Table.SALES, keys.getFirst())));
+            store.put(Table.SALES, keys.getFirst(),
+                    days.encode(new SalesDays.Day(day.day(), day.earnedBefore(), day.correction().subtract(ONE))));
+        }
+        assertThat(verify()).containsExactly("1 BALANCE a merchant of slot " + SlotMap.slotOf("m"));
     }
 
     @Test

@@ -4,17 +4,24 @@ import java.math.BigInteger;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.accounts.AccountView;
 import org.payledger.ledger.gateway.accounts.Balance;
+import org.payledger.ledger.gateway.accounts.Payable;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.AccountStatus;
+import org.payledger.ledger.model.Accounts;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Ids;
+import org.payledger.ledger.model.PayoutTerms;
+import org.payledger.ledger.model.Refusal;
 import org.payledger.server.http.Handler;
 import org.payledger.server.http.JsonWriter;
 import org.payledger.server.http.JsonWriter.Name;
 import org.payledger.server.http.Permission;
+import org.payledger.server.http.Problem;
 import org.payledger.server.http.Query;
 import org.payledger.server.http.Request;
 import org.payledger.server.http.Response;
@@ -26,6 +33,7 @@ final class AccountRoutes {
     private static final Name CREDIT_LIMIT = new Name("credit_limit");
     private static final Name SUB_ACCOUNTS = new Name("sub_accounts");
     private static final Name STATUS = new Name("status");
+    private static final Name TERMS = new Name("terms");
     private static final List<String> KINDS = Stream.of(AccountKind.values())
             .map(kind -> kind.isInternal() ? "internal" : Documents.word(kind)).toList();
     private static final List<String> STATUSES = Stream.of(AccountStatus.values()).map(Documents::word).toList();
@@ -34,6 +42,7 @@ final class AccountRoutes {
 
     static void addTo(Routes routes) {
         routes.get("/v1/accounts/{id}", Permission.READ, ifNamed(AccountRoutes::account));
+        routes.list("/v1/accounts/{id}/payable", ifNamed(AccountRoutes::payable));
         routes.list("/v1/accounts/{id}/sub_accounts", ifNamed(AccountRoutes::subAccounts));
         routes.list("/v1/accounts/{id}/entries", ifNamed(AccountRoutes::statement));
     }
@@ -54,8 +63,15 @@ final class AccountRoutes {
     static void writeUpdate(JsonWriter json, Cause.Update update) {
         kind(json.startObject().field("id", update.account()), update.kind()).field("currency", update.currency())
                 .field("status", Documents.word(update.status()));
+        writeTerms(json, update.terms());
         if (update.metadata().reference() != null) json.field("reference", update.metadata().reference());
         json.endObject();
+    }
+
+    private static void writeTerms(JsonWriter json, @Nullable PayoutTerms terms) {
+        if (terms == null) return;
+        json.name(TERMS).startObject().field("delay_days", terms.delayDays()).field("reserve_bps", terms.reserveBps())
+                .field("reserve_days", terms.reserveDays()).endObject();
     }
 
     private static Handler ifNamed(Handler handler) {
@@ -85,6 +101,7 @@ final class AccountRoutes {
         Sum.PENDING.write(json, view.pending());
         Sum.AVAILABLE.write(json, view.available());
         json.name(STATUS).ascii(STATUSES.get(view.status().ordinal()));
+        writeTerms(json, view.terms());
         json.endObject();
     }
 
@@ -104,6 +121,27 @@ final class AccountRoutes {
         json.name(Documents.CURRENCY).value(account.currency());
         json.name(Sum.BALANCE.number).value(balance);
         return json.name(CREDIT_LIMIT).value(account.creditLimit()).name(SUB_ACCOUNTS).value(parts);
+    }
+
+    private static CompletableFuture<Response> payable(Request request) {
+        request.query();
+        String id = request.parameter();
+        request.gateway().requireVersion(Gateway.VERSION_8);
+        Problem wrongKind = Refusals.problem(new Refusal(Refusal.Reason.WRONG_ACCOUNT_KIND, id));
+        if (Accounts.builtIn(id) != null || Accounts.isOwed(id)) throw wrongKind;
+        return request.gateway().payable(id).thenApply(found -> {
+            Payable view = found.orElseThrow(() -> Refusals.noAccount(id));
+            if (view.definition().kind() != AccountKind.MERCHANT) throw wrongKind;
+            return Response.json(200, json -> {
+                json.startObject().field("id", id).field("currency", view.definition().currency());
+                Sum.AVAILABLE.write(json, view.available());
+                Sum.DELAYED.write(json, view.delayed());
+                Sum.RESERVED.write(json, view.reserved());
+                Sum.PAYABLE.write(json, view.payable());
+                writeTerms(json, view.terms());
+                json.endObject();
+            });
+        });
     }
 
     private static CompletableFuture<Response> subAccounts(Request request) {

@@ -42,7 +42,7 @@ final class AuditorRoutes {
 
     private static void entry(JsonWriter json, Recorded recorded) {
         Cause.Administration act = recorded.cause() instanceof Cause.Update update
-                ? new Cause.Administration(switch (update.status()) {
+                ? new Cause.Administration(update.terms() != null ? "account.terms" : switch (update.status()) {
                     case ACTIVE -> "account.unblock";
                     case DEBITS_BLOCKED -> "account.block";
                 }, update.account())

@@ -40,7 +40,8 @@ public final class Bodies {
             case "reversal" -> Orders.REVERSAL.read(body, "", ids);
             case "refund" -> Orders.REFUND.read(body, "", ids);
             case "update" ->
-                Orders.update(body.only("account", "status", "metadata", "reference"), Syntax.account(body, "account"));
+                Orders.update(body.only("account", "status", "terms", "metadata", "reference"),
+                        Syntax.account(body, "account"));
             default -> throw new IllegalArgumentException(kind);
         };
         if (Precedents.areNeeded(order)) throw Problem.invalid("each currency " + Syntax.CURRENCY_RULE);

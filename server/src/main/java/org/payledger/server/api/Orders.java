@@ -21,6 +21,7 @@ import org.payledger.ledger.model.IfShort;
 import org.payledger.ledger.model.Leg;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.PaymentTerms;
+import org.payledger.ledger.model.PayoutTerms;
 import org.payledger.ledger.model.Split;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.server.http.Fields;
@@ -136,7 +137,7 @@ enum Orders {
                 yield new Order.Capture(orMissing(ids.parse(Ids.HOLD, id), id), amount(body, "amount", 1),
                         splits == null ? amount(body, "fee", 0) : Split.feeOf(splits), metadata(body), splits);
             }
-            case UPDATE -> update(body.only("status", "metadata", "reference"), id);
+            case UPDATE -> update(body.only("status", "terms", "metadata", "reference"), id);
             case VOID -> {
                 body.only();
                 yield new Order.Release(orMissing(ids.parse(Ids.HOLD, id), id));
@@ -147,11 +148,22 @@ enum Orders {
     static Order update(Fields body, String id) {
         if (id.indexOf(':') >= 0) throw Problem.invalid("a built-in account has no status to update");
         if (!Syntax.isAccount(id)) throw Problem.invalid("the path's id " + Syntax.ACCOUNT_ID_RULE);
+        if (body.has("terms")) {
+            if (body.has("status")) throw body.invalid("terms", "may not be given with 'status'");
+            return new Order.SetTerms(id, terms(body.object("terms").within("terms")), metadata(body));
+        }
         return new Order.Update(id, switch (body.string("status")) {
             case "active" -> AccountStatus.ACTIVE;
             case "debits_blocked" -> AccountStatus.DEBITS_BLOCKED;
             default -> throw body.invalid("status", "must be active or debits_blocked");
         }, metadata(body));
+    }
+
+    private static PayoutTerms terms(Fields terms) {
+        terms.only("delay_days", "reserve_bps", "reserve_days");
+        return new PayoutTerms((int) terms.integer("delay_days", 0, PayoutTerms.MOST_DAYS, 0),
+                (int) terms.integer("reserve_bps", 0, PayoutTerms.WHOLE_BPS, 0),
+                (int) terms.integer("reserve_days", 0, PayoutTerms.MOST_DAYS, 0));
     }
 
     private static Order sale(Fields body) {

@@ -79,7 +79,8 @@ final class Precedents {
             case Order.Sale sale -> sale.accounts().stream().map(account -> new Use(account, sale.currency()));
             case Order.Hold hold -> hold.accounts().stream().map(account -> new Use(account, hold.currency()));
             case Order.Legs legs -> legs.legs().stream().map(leg -> new Use(leg.account(), leg.currency()));
-            case Order.Update _,Order.Capture _,Order.Release _,Order.Refund _,Order.Reversal _ -> Stream.empty();
+            case Order.Update _,Order.SetTerms _,Order.Capture _,Order.Release _,Order.Refund _,Order.Reversal _ ->
+                Stream.empty();
         };
         return named.flatMap(use -> {
             AccountDefinition builtIn = Accounts.builtIn(use.account);

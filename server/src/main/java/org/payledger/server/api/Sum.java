@@ -8,7 +8,7 @@ import org.payledger.server.http.JsonWriter.Name;
 @SuppressWarnings("ImmutableEnumChecker") // A name never changes.
 enum Sum {
     BALANCE, HELD, OWED, PENDING, AVAILABLE, RIGHTS, OPENING_BALANCE, CLOSING_BALANCE, OPENING, DEBITS, CREDITS,
-    CLOSING;
+    CLOSING, DELAYED, RESERVED, PAYABLE;
 
     final Name number = new Name(Documents.word(this));
     final Name text = new Name(Documents.word(this) + "_text");

@@ -22,6 +22,7 @@ public final class Console {
     private static final List<String> FILES = List.of("index.html", "console.css", "icon.svg", "access.js",
             "account.js", "api.js",
             "app.js", "chart.js", "exceptions.js", "map.js", "overview.js", "payment.js", "period.js", "place.js",
+            "terms.js",
             "trial-balance.js", "ui.js");
     private static final Map<String, String> TYPES = Map.of("html", "text/html", "css", "text/css", "js",
             "text/javascript", "svg", "image/svg+xml");

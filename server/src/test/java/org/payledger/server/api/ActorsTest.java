@@ -136,6 +136,7 @@ class ActorsTest {
             send(job, "/v1/accounts/m/updates", "block", "{'status':'debits_blocked'}");
             send(job, "/v1/exceptions/" + exception + "/close", "none", "{'note':'seen'}");
             send(job, "/v1/accounts/m/updates", "unblock", "{'status':'active'}");
+            send(job, "/v1/accounts/m/updates", "terms", "{'terms':{'delay_days':2}}");
             send(job, "/v1/accounts/nobody/updates", "refused", "{'status':'active'}");
         }
         node.post("/v1/api_keys/" + id + "/enable", "");
@@ -145,11 +146,12 @@ class ActorsTest {
         List<JsonNode> log = log("");
         assertThat(log).map(ActorsTest::describe).containsExactly(ROOT + " api_key.create " + id,
                 id + " account.block m",
-                id + " exception.close " + exception, id + " account.unblock m", ROOT + " api_key.revoke " + id);
-        assertThat(log("&from=" + log.get(1).required("time").asString())).isEqualTo(log.subList(2, 5));
+                id + " exception.close " + exception, id + " account.unblock m", id + " account.terms m",
+                ROOT + " api_key.revoke " + id);
+        assertThat(log("&from=" + log.get(1).required("time").asString())).isEqualTo(log.subList(2, 6));
         assertThat(log("&from=2999-01-01T00:00:00Z")).isEmpty();
         assertThat(feed("?administration=true")).filteredOn(row -> row.has("action")).map(ActorsTest::describe)
-                .containsExactlyInAnyOrder(describe(log.get(0)), describe(log.get(2)), describe(log.get(4)));
+                .containsExactlyInAnyOrder(describe(log.get(0)), describe(log.get(2)), describe(log.get(5)));
         ledger.down().add(2);
         assertThat(node.get("/v1/admin_log").status()).isEqualTo(503);
     }

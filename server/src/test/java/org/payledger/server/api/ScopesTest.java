@@ -69,6 +69,7 @@ class ScopesTest {
                 new Write("/v1/refunds", refund + "}", "payments"),
                 new Write("/v1/refunds", refund + ",'allow_owed':true}", "debts"),
                 new Write("/v1/accounts/c/updates", "{'status':'active'}", "risk"),
+                new Write("/v1/accounts/m/updates", "{'terms':{}}", "risk"),
                 new Write("/v1/payments", TestNode.payment(1), "payments"),
                 new Write("/v1/holds", holdBody, "payments"),
                 new Write(hold + "/capture", "{'amount':1,'fee':0}", "payments"),

@@ -27,6 +27,7 @@ import org.payledger.client.model.NewTransaction;
 import org.payledger.client.model.NewTransfer;
 import org.payledger.client.model.Notification;
 import org.payledger.client.model.Payment;
+import org.payledger.client.model.PayoutTerms;
 import org.payledger.client.model.TrialBalance;
 import org.payledger.tools.chaos.fault.Proxy;
 import org.payledger.tools.cluster.LocalCluster;
@@ -123,6 +124,20 @@ class ClientScenariosTest extends Scenarios {
             assertThat(client.value("trialBalance").path("data").valueStream().map(row -> sum(row, "credits")))
                     .isEqualTo(books.trialBalance(null, null).data().stream().map(TrialBalance.Row::credits).toList());
             assertThat(fedPayments(client, before)).containsExactlyInAnyOrderElementsOf(ids);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aClientSetsPayoutTermsAndReadsWhatIsPayable(Language language) throws Exception {
+        try (Driver client = client(language, Map.of())) {
+            client.value("pay", key("sale"), new NewPayment(customer, merchant, 1000, 0, "USD"));
+            JsonNode set = client.value("setTerms", key("terms"), merchant, new PayoutTerms(0, 1000, 90));
+            assertThat(set.at("/terms/reserve_days").intValue()).isEqualTo(90);
+            assertThat(client.value("account", merchant).path("terms")).isEqualTo(set.path("terms"));
+            JsonNode sums = client.value("payable", merchant);
+            assertThat(Stream.of("available", "delayed", "reserved", "payable").map(name -> sum(sums, name).intValue()))
+                    .containsExactly(1000, 0, 100, 900);
         }
     }
 

@@ -92,6 +92,21 @@ record CommandsTest(TestCluster cluster) {
     }
 
     @Test
+    void setsPayoutTermsAndShowsWhatIsPayable() {
+        run("account create patron customer NOK --opening-balance 1000");
+        run("account create weaver merchant NOK");
+        run("pay patron weaver 1000 NOK");
+        assertThat(run("account terms weaver --reserve-bps 1000 --reserve-days 90 --key terms-1"))
+                .contains("reserve of 1000 bps for 90 days");
+        assertThat(json("show weaver").at("/terms/reserve_days").asInt()).isEqualTo(90);
+        assertThat(run("account payable weaver")).containsPattern("reserved +1.00 NOK\\s+payable +9.00 NOK");
+        assertThat(attempt("account terms weaver --reserve-bps 1").err()).contains("reserve_days must be more");
+        assertThat(json("transfer weaver funding:NOK 9999 NOK --up-to").get("amount").asLong()).isEqualTo(900);
+        run("account terms weaver");
+        assertThat(json("account payable weaver").get("payable").asLong()).isEqualTo(100);
+    }
+
+    @Test
     void reconcilesARefundWhoseNoticeBoreAnotherId(@TempDir Path dir) throws IOException {
         run("account create buyer customer CHF --opening-balance 1000");
         run("account create kiosk merchant CHF");

@@ -16,6 +16,7 @@ import org.payledger.client.model.NewPayment;
 import org.payledger.client.model.NewRefund;
 import org.payledger.client.model.NewTransfer;
 import org.payledger.client.model.Notification;
+import org.payledger.client.model.Payable;
 import org.payledger.client.model.Payment;
 import org.payledger.client.model.Split;
 import org.payledger.tools.cluster.TestCluster;
@@ -360,6 +361,17 @@ class ConsoleTest extends ConsoleScript {
         unblock.click();
         await("//button[.='Block debits']");
         assertThat(cluster.run("show", "--json", "web-block-shop")).contains("active");
+    }
+
+    @Test
+    void setsAMerchantsTermsAndShowsWhatTheyWithhold() {
+        pay("web-terms", 500);
+        search("web-terms-shop");
+        await("//input[@name='delay_days']").sendKeys("2");
+        await("//button[.='Set terms']").click();
+        assertThat(await("//section[.//th[.='Payable']]").getText()).contains("Delayed");
+        Payable sums = client.payable("web-terms-shop");
+        assertThat(sums.delayed()).isPositive().isEqualTo(sums.available());
     }
 
     @Test

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.payledger.server.cluster.Member;
+import org.payledger.tools.chaos.history.Exchange;
 import org.payledger.tools.chaos.history.Operation;
 import org.payledger.tools.chaos.history.Operation.OpenAccount;
 import org.payledger.tools.chaos.history.Reply;
@@ -38,11 +39,27 @@ record Aftermath(Cluster cluster, Callers callers, boolean holdsMayBeInDoubt) {
             boolean mayWait = holdsMayBeInDoubt && read.available() < read.balance() + account.creditLimit();
             if (!spendAll(account, read, "last ", mayWait)) waiting.add(account);
         });
+        callers.recorder.exchanges().stream().map(Exchange::operation).filter(Operation.SetTerms.class::isInstance)
+                .map(set -> ((Operation.SetTerms) set).account()).distinct().toList().forEach(this::spendPayable);
         if (waiting.isEmpty()) return;
         feed.stream().flatMap(List::stream).filter(row -> row.type().equals("hold"))
                 .forEach(hold -> callers.send(new Operation.VoidHold("last void of " + hold.id(), hold.id())));
         callers.awaitAnswers();
         waiting.forEach(account -> spendAll(account, read(account), "freed ", false));
+    }
+
+    /** A merchant that has lost its unblocking can spend nothing. */
+    private void spendPayable(String merchant) {
+        Reply read = callers.await(new Operation.ReadPayable(merchant));
+        long payable = read.as(Views.Payable.class).payable();
+        Reply more = callers.await(
+                new Operation.Transfer("more of " + merchant, merchant, "funding:EUR", payable + 1, "EUR"));
+        if (more.code().equals("account_blocked")) return;
+        require(more.status() == 402, read + " can spend no more than is payable");
+        require(payable == 0 || callers
+                .await(new Operation.Transfer("all of " + merchant, merchant, "funding:EUR", payable, "EUR"))
+                .succeeded(),
+                read + " can spend all that is payable");
     }
 
     /** Returns false if a larger debit waits, as one may that needs the funds of a hold in doubt, until that is voided. */

@@ -40,6 +40,7 @@ import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.PaymentTerms;
+import org.payledger.ledger.model.PayoutTerms;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.Refusal.Reason;
@@ -106,6 +107,12 @@ record GatewayApi(Gateway gateway, BooleanSupplier wanted) {
             case Operation.ReadAccount read -> gateway.account(read.account())
                     .thenApply(found -> found(found, Reason.ACCOUNT_NOT_FOUND, view -> new Views.Account(read.account(),
                             view.balance().longValueExact(), view.available().longValueExact())));
+            case Operation.ReadPayable read -> {
+                gateway.requireVersion(Gateway.VERSION_8);
+                yield gateway.payable(read.account()).thenApply(found -> found(found, Reason.ACCOUNT_NOT_FOUND,
+                        sums -> new Views.Payable(sums.available().longValueExact(), sums.delayed().longValueExact(),
+                                sums.reserved().longValueExact(), sums.payable().longValueExact())));
+            }
             case Operation.ReadPayment read -> gateway.find(id(read.payment()))
                     .thenApply(found -> found(found, Reason.PAYMENT_NOT_FOUND, views::payment));
             case Operation.ReadHold read -> gateway.find(id(read.hold()))
@@ -196,6 +203,9 @@ record GatewayApi(Gateway gateway, BooleanSupplier wanted) {
             case Operation.SetStatus set ->
                 new Order.Update(set.account(), set.blocked() ? AccountStatus.DEBITS_BLOCKED : AccountStatus.ACTIVE,
                         new Metadata(List.of(), set.key()));
+            case Operation.SetTerms set -> new Order.SetTerms(set.account(),
+                    new PayoutTerms(set.terms().delayDays(), set.terms().reserveBps(), set.terms().reserveDays()),
+                    new Metadata(List.of(), set.key()));
             case Operation.VoidHold end -> new Order.Release(id(end.hold()));
         };
     }

@@ -19,6 +19,7 @@ import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Outcome;
+import org.payledger.ledger.model.PayoutTerms;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.protocol.Home;
 import org.payledger.ledger.shard.accounts.AccountRow;
@@ -242,6 +243,12 @@ final class SoleSourceTest extends DivergenceScript {
     void aSoleSourceSpendsNothingOfAnAccountWhoseBlockIsLost() {
         call(gateway -> gateway.submit("block", new Order.Update("bob", AccountStatus.DEBITS_BLOCKED, Metadata.NONE)));
         alterBob(row -> withHome(row, home -> home.with(AccountStatus.ACTIVE)));
+        assertBobCannotSpend(1);
+    }
+
+    @Test
+    void aSoleSourceActsOnNoTermsThatWereNeverSet() {
+        alterBob(row -> withHome(row, home -> home.with(new PayoutTerms(1, 0, 0))));
         assertBobCannotSpend(1);
     }
 

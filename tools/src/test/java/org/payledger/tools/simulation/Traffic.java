@@ -20,6 +20,7 @@ import org.payledger.tools.chaos.load.Acquirers;
 import org.payledger.tools.chaos.load.BackOffice;
 import org.payledger.tools.chaos.load.Cards;
 import org.payledger.tools.chaos.load.Clients;
+import org.payledger.tools.chaos.load.PayoutTermsStory;
 import org.payledger.tools.chaos.load.Population;
 import org.payledger.tools.chaos.load.Processors;
 import org.payledger.tools.chaos.load.Races;
@@ -105,6 +106,9 @@ final class Traffic {
         if (withOffice) stories.addAll(new BackOffice(callers, people, readers, random, this::watch).stories());
         if (seed >= Clients.FIRST_SEED_WITH_ACQUIRERS)
             stories.addAll(new Acquirers(callers, people, random, ledger.rules().window(), seed).stories());
+        if (seed >= PayoutTermsStory.FIRST_SEED)
+            stories.add(PayoutTermsStory
+                    .of(1 + stories.stream().mapToInt(Story::weight).sum() / 6, callers, people, random));
     }
 
     void openAccounts() {

@@ -38,15 +38,14 @@ record BalanceCheck(Books books, Lapses lapses, Outcomes outcomes, Findings find
     }
 
     /** A transfer that moves less than it may, with no other debit beside it, leaves nothing that came before it. */
-    void nothingLeftBehind(Journal journal) {
+    void nothingLeftBehind(Journal journal, TermsCheck terms) {
         for (Journal.Commit commit : journal.commits()) {
             if (!(commit.cause() instanceof Operation.Transfer sweep) || sweep.funds() != Operation.Funds.UP_TO_ALONE
                     || Amounts.byAccount(commit.transaction().entries()).of(sweep.to()) == sweep.amount())
                 continue;
             Window open = Objects.requireNonNull(outcomes.byTransaction().get(commit.transaction().id())).window();
             long own = Amounts.byAccount(commit.transaction().entries()).of(sweep.to());
-            long due = books.during(sweep.from(), new Window(open.start(), open.start()), Step::free).least()
-                    + outcomes.creditLimit(sweep.from());
+            long due = terms.leastPayable(sweep.from(), open, new Window(open.start(), open.start()));
             findings.expect(FRESH_READS, own >= due, () -> "it had " + due + " before " + commit);
         }
     }

@@ -29,16 +29,18 @@ public final class Checker {
         var balances = new BalanceCheck(books, lapses, outcomes, findings);
         var facts = new PaymentCheck(payments, outcomes, findings);
         var blocks = new BlockCheck(outcomes, books, findings);
+        var terms = new TermsCheck(journal, books, payments, outcomes, findings);
         var listings = new ListingCheck(journal, books, payments, new BackOfficeCheck(journal, outcomes, findings),
                 findings);
 
         balances.neverOverdrawn();
-        balances.nothingLeftBehind(journal);
+        balances.nothingLeftBehind(journal, terms);
         new AffordabilityCheck(books, outcomes, findings).run();
         blocks.run();
+        terms.run();
         facts.money(journal);
         endings.expiries(journal, outcomes);
-        new RefusalCheck(outcomes, payments, books, endings, lapses, blocks, findings).run();
+        new RefusalCheck(outcomes, payments, books, endings, lapses, blocks, terms, findings).run();
         exceptions.ifPresent(listing -> {
             new ExceptionCheck(history, listing, listed, payments, findings).run(journal);
             new UnmatchedCheck(history, listing, listed, outcomes, payments, endings, findings).run(journal);
@@ -52,6 +54,7 @@ public final class Checker {
             switch (exchange.operation()) {
                 case Operation.Notify notify -> facts.notification(exchange, notify, endings);
                 case Operation.ReadAccount read -> balances.read(exchange, read);
+                case Operation.ReadPayable read -> terms.read(exchange, read.account());
                 case Operation.ReadPayment read -> facts.lookUp(exchange, payments.withId(read.payment()));
                 case Operation.ReadKey read -> facts.lookUpByKey(exchange, read.key());
                 case Operation.ReadHold read -> endings.read(exchange, read.hold());

@@ -58,7 +58,8 @@ final class Journal {
         outcomes.byTransaction()
                 .forEach((id, outcome) -> findings.expect(DURABLE, seen.contains(id), () -> "lost " + outcome));
         for (Outcome outcome : outcomes.keyed()) {
-            if (outcome.operation() instanceof Operation.SetStatus set && outcome.reply().succeeded()) {
+            if (outcome.operation() instanceof Operation.Keyed set && outcome.reply().succeeded()
+                    && (set instanceof Operation.SetStatus || set instanceof Operation.SetTerms)) {
                 findings.expect(DURABLE, seen.contains("update " + set.key()), () -> "lost " + outcome);
             }
         }
@@ -139,7 +140,7 @@ final class Journal {
             case Transfer transfer ->
                 moved(transfer.from(), transfer.to(), movedUpTo.getOrDefault(id, transfer.amount()));
             case MultiLeg multi -> Amounts.byAccount(multi.legs());
-            case PlaceHold _,Operation.SetStatus _ -> new Amounts();
+            case PlaceHold _,Operation.SetStatus _,Operation.SetTerms _ -> new Amounts();
             case Pay _,Capture _ -> {
                 Payments.Known payment = payments.withId(id);
                 yield payment == null ? null : new PaymentState().money(payment.terms());

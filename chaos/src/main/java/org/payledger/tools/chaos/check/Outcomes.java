@@ -171,7 +171,8 @@ final class Outcomes {
 
     private void indexByTransaction(Outcome outcome) {
         if (!outcome.reply().succeeded() || outcome.operation() instanceof Operation.VoidHold
-                || outcome.operation() instanceof Operation.SetStatus)
+                || outcome.operation() instanceof Operation.SetStatus
+                || outcome.operation() instanceof Operation.SetTerms)
             return;
         Created created = outcome.reply().as(Created.class);
         Outcome other = byTransaction.put(created.transaction() == null ? created.id() : created.transaction(),

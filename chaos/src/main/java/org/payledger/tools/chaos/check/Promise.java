@@ -12,6 +12,7 @@ public enum Promise {
     NO_OVERDRAFT("No account is overdrawn at any ledger time, and debt is repaid first"),
     AFFORDABLE("The debits that were accepted were affordable together"),
     BLOCKS("A block stops every debit that is asked for after its answer"),
+    TERMS("No debit takes what payout terms withhold, and `payable` follows the payments' facts"),
     FRESH_READS("A read holds all that was acknowledged before it, and nothing unsent"),
     TRUE_REFUSALS("Every refusal was true while its request was open"),
     FACTS("A payment only moves forward, and its money follows its facts"),
@@ -40,7 +41,7 @@ public enum Promise {
     /** Whether only a particular fault or scenario puts it to the test, so that other runs' reports leave it out. */
     boolean isOccasional() {
         return this == ONE_HISTORY || this == PAYMENTS_FIRST || this == RESTORE || this == ARCHIVE || this == DATES
-                || this == ORDERS || this == BLOCKS || this == SEARCHES || this == TRIAL_BALANCE;
+                || this == ORDERS || this == BLOCKS || this == TERMS || this == SEARCHES || this == TRIAL_BALANCE;
     }
 
     public String text() {

@@ -27,7 +27,7 @@ import org.payledger.tools.chaos.history.Window;
 
 /** A refusal stands for ever, so its reason must have held at some instant between the request and its answer. */
 record RefusalCheck(Outcomes outcomes, Payments payments, Books books, EndingCheck endings, Lapses lapses,
-        BlockCheck blocks, Findings findings) {
+        BlockCheck blocks, TermsCheck payoutTerms, Findings findings) {
     void run() {
         for (Outcome outcome : outcomes.keyed()) {
             Operation operation = outcome.operation();
@@ -106,9 +106,16 @@ record RefusalCheck(Outcomes outcomes, Payments payments, Books books, EndingChe
             return couldLack(terms.merchants().getFirst(), refund.amount() - feeShare, window)
                     || (terms.fee() > 0 && couldLack("fees:" + terms.currency(), feeShare + 1, window));
         }
-        if (operation instanceof Transfer sweep && sweep.funds().movesLess()) return couldLack(sweep.from(), 1, window);
+        if (operation instanceof Transfer sweep && sweep.funds().movesLess())
+            return couldNotPay(sweep.from(), 1, window);
         return Amounts.byAccount(legs(operation)).byName().entrySet().stream()
-                .anyMatch(leg -> leg.getValue() < 0 && couldLack(leg.getKey(), -leg.getValue(), window));
+                .anyMatch(leg -> leg.getValue() < 0 && couldNotPay(leg.getKey(), -leg.getValue(), window));
+    }
+
+    /** For a debit that payout terms limit. */
+    private boolean couldNotPay(String account, long amount, Window window) {
+        return couldLack(account, amount, window)
+                || (payoutTerms.limits(account) && payoutTerms.leastPayable(account, window, window) < amount);
     }
 
     private boolean couldLack(String account, long amount, Window window) {
@@ -162,6 +169,7 @@ record RefusalCheck(Outcomes outcomes, Payments payments, Books books, EndingChe
         return switch (operation) {
             case Pay pay -> isNot("customer", pay.customer())
                     || Terms.of(pay).merchants().stream().anyMatch(merchant -> isNot("merchant", merchant));
+            case Operation.SetTerms set -> isNot("merchant", set.account());
             case PlaceHold hold -> isNot("customer", hold.customer()) || isNot("merchant", hold.merchant());
             default -> false;
         };

@@ -161,9 +161,14 @@ public sealed interface Operation {
     /** It bears its key as its reference, by which its record is known. */
     record SetStatus(String key, String account, boolean blocked) implements Keyed {}
 
+    /** It too bears its key as its reference. */
+    record SetTerms(String key, String account, Views.PayoutTerms terms) implements Keyed {}
+
     record VoidHold(String key, String hold) implements Keyed {}
 
     record ReadAccount(String account, @Nullable Instant asOf) implements Operation {}
+
+    record ReadPayable(String account) implements Operation {}
 
     record ReadPayment(String payment) implements Operation {}
 
@@ -202,7 +207,7 @@ public sealed interface Operation {
                 case Refund refund -> refund.funds() == Funds.REFUSE;
                 case OpenAccount open ->
                     open.kind().equals("customer") && open.openingBalance() == 0 && open.creditLimit() == 0;
-                case Transfer _,MultiLeg _,Reverse _,SetStatus _ -> false;
+                case Transfer _,MultiLeg _,Reverse _,SetStatus _,SetTerms _ -> false;
             };
         }
     }

@@ -24,6 +24,10 @@ public final class Views {
 
     public record Account(String id, long balance, long available) {}
 
+    public record PayoutTerms(int delayDays, int reserveBps, int reserveDays) {}
+
+    public record Payable(long available, long delayed, long reserved, long payable) {}
+
     public record Entry(String account, long amount, String currency) {}
 
     /** A refund or a dispute. */

@@ -41,6 +41,7 @@ public final class Clients implements AutoCloseable {
     private static final int OFFICE_STORIES_PER_SECOND = 5;
     private static final int ACQUIRER_STORIES_PER_SECOND = 3;
     private static final int CHECKOUT_STORIES_PER_SECOND = 5;
+    private static final int TERMS_STORIES_PER_SECOND = 2;
     private static final int TANGLES_PER_SECOND = 5;
     private static final int USES_OF_KEYS_PER_SECOND = 30;
     private static final int BATCH = 500;
@@ -143,6 +144,8 @@ public final class Clients implements AutoCloseable {
             pace(first, CHECKOUT_STORIES_PER_SECOND,
                     new Checkouts(first, checkoutCaller, newKey("payments"), people, seeds.split())::next);
         }
+        if (list != null && seed >= PayoutTermsStory.FIRST_SEED)
+            pace(first, TERMS_STORIES_PER_SECOND, PayoutTermsStory.of(1, first, people, seeds.split()).tell());
     }
 
     /** See {@link HttpCaller#beginOutage}. */

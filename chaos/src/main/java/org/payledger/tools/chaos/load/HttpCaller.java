@@ -211,7 +211,7 @@ final class HttpCaller implements Caller {
     private static boolean mayWrite(Operation operation) {
         return switch (operation) {
             case Operation.ReadAccount read -> read.asOf() != null;
-            case Operation.ReadPayment _,Operation.ReadKey _,Operation.ReadHold _ -> false;
+            case Operation.ReadPayment _,Operation.ReadKey _,Operation.ReadHold _,Operation.ReadPayable _ -> false;
             // Any use of a key but a read should be refused before it reaches a shard.
             case Operation.UseApiKey _ -> false;
             case Write _,Operation.AtCheckout _,Operation.TakeSnapshot _,Operation.CloseException _,Operation.ReadPage _,Operation.CreateApiKey _,Operation.RevokeApiKey _ ->

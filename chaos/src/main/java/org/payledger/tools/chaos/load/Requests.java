@@ -59,6 +59,7 @@ record Requests(WebhookSigner signer, StripeWebhooks stripe) {
             }).withHeader("Authorization", "Bearer " + use.secret());
             case Operation.ReadAccount read ->
                 Request.get("/v1/accounts/" + read.account() + (read.asOf() == null ? "" : "?as_of=" + read.asOf()));
+            case Operation.ReadPayable read -> Request.get("/v1/accounts/" + read.account() + "/payable");
             case Operation.ReadPayment read -> Request.get("/v1/payments/" + read.payment());
             case Operation.ReadKey read -> Request.get("/v1/payments?key=" + URLEncoder.encode(read.key(), UTF_8));
             case Operation.ReadHold read -> Request.get("/v1/holds/" + read.hold());
@@ -109,6 +110,7 @@ record Requests(WebhookSigner signer, StripeWebhooks stripe) {
             case Pay _ -> "/v1/payments";
             case Transfer _ -> "/v1/transfers";
             case MultiLeg _ -> "/v1/transactions";
+            case Operation.SetTerms set -> "/v1/accounts/" + set.account() + "/updates";
             case Operation.SetStatus set -> "/v1/accounts/" + set.account() + "/updates";
             case Reverse _ -> "/v1/reversals";
             case Refund _ -> "/v1/refunds";
@@ -160,6 +162,7 @@ record Requests(WebhookSigner signer, StripeWebhooks stripe) {
                     .put("expires_in", hold.expiresInSeconds());
             case Capture capture -> shares(body, capture.amount(), capture.fee(), capture.splits());
             case VoidHold _ -> body;
+            case Operation.SetTerms set -> body.put("reference", set.key()).putPOJO("terms", set.terms());
             case Operation.SetStatus set ->
                 body.put("status", set.blocked() ? "debits_blocked" : "active").put("reference", set.key());
         };

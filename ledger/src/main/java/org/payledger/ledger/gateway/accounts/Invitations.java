@@ -69,7 +69,8 @@ public final class Invitations {
             case Order.Sale sale -> sale.splits().getFirst().merchant();
             case Order.Hold hold -> hold.merchant();
             case Order.Transfer transfer -> Accounts.isSource(transfer.from()) ? null : transfer.to();
-            case Order.Update _,Order.Legs _,Order.Capture _,Order.Release _,Order.Refund _,Order.Reversal _ -> null;
+            case Order.Update _,Order.SetTerms _,Order.Legs _,Order.Capture _,Order.Release _,Order.Refund _,Order.Reversal _ ->
+                null;
         };
     }
 

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -18,6 +19,7 @@ import org.payledger.codec.Exact;
 import org.payledger.ledger.gateway.calls.Calls;
 import org.payledger.ledger.gateway.calls.Futures;
 import org.payledger.ledger.gateway.calls.Unavailable;
+import org.payledger.ledger.model.PayoutTerms;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Evidence;
 import org.payledger.ledger.protocol.HomeView;
@@ -39,12 +41,14 @@ public final class PrerequisiteFetcher {
 
     private final Calls calls;
     private final Gathers gathers;
+    private final Payables payables;
     private final Invitations invitations;
 
     public PrerequisiteFetcher(Calls calls, SubAccountReads spans, Invitations invitations) {
         this.calls = calls;
         this.invitations = invitations;
         gathers = new Gathers(calls, spans);
+        payables = new Payables(calls, spans);
     }
 
     public CompletableFuture<Reply> run(Function<List<Evidence>, CompletableFuture<Reply>> send) {
@@ -88,7 +92,7 @@ public final class PrerequisiteFetcher {
         if (lack.need().forced() || evidence.isEmpty() || !(evidence.getFirst() instanceof Evidence.Grant grant))
             return evidence;
         return List.of(grant, new Evidence.Solvency(grant.account(), grant.counters().era(),
-                lack.earned().add(grant.counters().given())));
+                Objects.requireNonNullElse(grant.earned(), lack.earned()).add(grant.counters().given())));
     }
 
     /** One request that has met an obstacle, and what it has learned of each account. */
@@ -113,7 +117,11 @@ public final class PrerequisiteFetcher {
                 // The shard has applied the counters and openings that it was sent; what is known stays true.
                 List<Evidence> next = new ArrayList<>(evidence);
                 next.removeIf(item -> item instanceof Evidence.Yield || item instanceof Evidence.Opening);
-                fetched.forEach(next::addAll);
+                fetched.stream().flatMap(List::stream).forEach(item -> {
+                    if (item instanceof Evidence.Sold)
+                        next.removeIf(old -> old instanceof Evidence.Sold && old.account().equals(item.account()));
+                    next.add(item);
+                });
                 if (evidence.isEmpty() && !next.isEmpty()) next.addFirst(new Evidence.Dated(since));
                 return send.apply(next).thenCompose(again -> overcome(again, send, next, tries + 1));
             });
@@ -172,6 +180,8 @@ public final class PrerequisiteFetcher {
         }
 
         private CompletableFuture<List<Evidence>> gather(Need need, HomeView home, @Nullable Exact doubtedAtHome) {
+            PayoutTerms terms = home.home().terms();
+            if (terms != null && need.isVoluntary()) return payables.sweep(need, home, terms, since);
             HomeView before = gatheredFor.put(home.id(), home);
             if (before != null) gatheredTwice.add(home.id());
             Long upTo = need.upTo();

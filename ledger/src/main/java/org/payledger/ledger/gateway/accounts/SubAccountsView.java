@@ -50,7 +50,8 @@ public record SubAccountsView(HomeView home, List<Visited> parts) {
                 .subtract(home.home().debt())
                 .add(Exact.valueOf(home.home().creditLimit()));
         for (Visited part : parts) {
-            Sums before = part.link.frozen() != null ? part.sums : earlier.sumsOn(part.link.shard());
+            Link.Frozen frozen = part.link.frozen();
+            Sums before = frozen != null ? frozen.sums() : earlier.sumsOn(part.link.shard());
             most = most.add(part.sums.earned()).subtract(before.spent());
         }
         return most;

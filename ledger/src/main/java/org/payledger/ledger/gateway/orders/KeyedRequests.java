@@ -445,6 +445,7 @@ public final class KeyedRequests {
             case Order.Legs(List<Leg> legs, _) -> legs.stream().filter(leg -> !Accounts.isSource(leg.account()))
                     .min(Comparator.comparingLong(Leg::amount)).orElse(legs.getFirst()).account();
             case Order.Update update -> update.account();
+            case Order.SetTerms set -> set.account();
             case Order.Sale sale -> sale.customer();
             case Order.Hold hold -> hold.customer().isEmpty() ? null : hold.customer();
             case Order.Capture _,Order.Release _,Order.Refund _,Order.Reversal _ -> null;

@@ -14,6 +14,7 @@ import org.payledger.codec.Exacts;
 import org.payledger.codec.MalformedException;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.AccountStatus;
+import org.payledger.ledger.model.PayoutTerms;
 import org.payledger.ledger.protocol.Counters;
 import org.payledger.ledger.protocol.Home;
 import org.payledger.ledger.protocol.Sums;
@@ -85,6 +86,7 @@ public final class Account {
     private long openingBalance;
     private long creditLimit;
     private boolean blocked;
+    private @Nullable PayoutTerms terms;
     private int links;
     private int activeLinks;
     private AccountRow.Phase phase = AccountRow.Phase.OPEN;
@@ -127,6 +129,7 @@ public final class Account {
         currency = newCurrency;
         sums.clear();
         blocked = false;
+        terms = null;
         era = 0;
         lastPosition = 0;
         lastTime = 0;
@@ -170,6 +173,7 @@ public final class Account {
         sums.clear();
         creditLimit = era = links = activeLinks = 0;
         blocked = false;
+        terms = null;
     }
 
     private void loadFull(Decoder in) {
@@ -210,6 +214,7 @@ public final class Account {
         creditLimit = in.readLong();
         sums.read(in, BORROWED, REPAID);
         blocked = false;
+        terms = null;
     }
 
     private void load(Sums stored) {
@@ -223,7 +228,7 @@ public final class Account {
 
     /** Writes its row as a {@link ShortAccountRow} if that can hold it, and otherwise in full. */
     void write(Encoder out) {
-        boolean fits = creditLimit == 0 && !blocked && era == 0 && (!atHome || links == 0)
+        boolean fits = creditLimit == 0 && !blocked && terms == null && era == 0 && (!atHome || links == 0)
                 && sums.areZero(BORROWED, REPAID) && sums.areZero(RESERVED, UNDONE) && entriesFitShortRow();
         if (!fits) {
             writeFull(out);
@@ -292,7 +297,7 @@ public final class Account {
 
     /** Writes the bytes of its {@link #home}. */
     void writeHome(Encoder out) {
-        if (blocked) {
+        if (blocked || terms != null) {
             HOMES.write(out, home());
             return;
         }
@@ -305,6 +310,13 @@ public final class Account {
     /** Writes the bytes of its {@link #balance}. */
     void writeBalance(Encoder out) {
         sums.setDifference(SCRATCH, CREDITS, DEBITS);
+        sums.write(out, SCRATCH, SCRATCH);
+    }
+
+    /** Writes the bytes of its {@link Sums#earned}. */
+    void writeEarned(Encoder out) {
+        sums.setDifference(SCRATCH, CREDITS, PENDING);
+        sums.addDifference(SCRATCH, RELEASED, UNDONE);
         sums.write(out, SCRATCH, SCRATCH);
     }
 
@@ -371,7 +383,7 @@ public final class Account {
 
     public Home home() {
         if (!atHome) throw new IllegalStateException(id() + " is not at home");
-        return new Home(created, openingBalance, creditLimit, get(BORROWED), get(REPAID)).with(status());
+        return new Home(created, openingBalance, creditLimit, get(BORROWED), get(REPAID)).with(status()).with(terms);
     }
 
     /** Only a home knows it. */
@@ -383,6 +395,16 @@ public final class Account {
         setHome(home().with(status));
     }
 
+    /** Only a merchant's home has any. */
+    @Nullable
+    PayoutTerms terms() {
+        return terms;
+    }
+
+    public void setTerms(PayoutTerms next) {
+        setHome(home().with(next.orNull()));
+    }
+
     boolean isBlocked() {
         return blocked;
     }
@@ -392,6 +414,7 @@ public final class Account {
         openingBalance = home.openingBalance();
         creditLimit = home.creditLimit();
         blocked = home.status() == AccountStatus.DEBITS_BLOCKED;
+        terms = home.terms();
         set(BORROWED, home.borrowed());
         set(REPAID, home.repaid());
     }
@@ -501,6 +524,7 @@ public final class Account {
         epoch = newEpoch;
         since = newSince;
         blocked = false;
+        terms = null;
         creditLimit = 0;
         sums.set(BORROWED, 0);
         sums.set(REPAID, 0);

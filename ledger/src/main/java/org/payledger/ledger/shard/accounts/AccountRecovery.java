@@ -58,14 +58,14 @@ public final class AccountRecovery {
         if (account == null || !account.isHome() || account.home().created() != command.created()) return Reply.ABSENT;
         Home home = account.home();
         account.setHome(new Home(BARE_HOME.created(), 0, home.creditLimit(), home.borrowed(), home.repaid())
-                .with(home.status()));
+                .limitedAs(home));
         return Reply.OK;
     }
 
     /** The account is no longer bare, and is still in every snapshot. */
     public static Account define(Account bare, AccountDefinition definition, long time) {
         bare.setHome(new Home(-time, definition.openingBalance(), definition.creditLimit(),
-                bare.home().borrowed(), bare.home().repaid()).with(bare.status()));
+                bare.home().borrowed(), bare.home().repaid()).limitedAs(bare.home()));
         return bare;
     }
 
@@ -201,7 +201,7 @@ public final class AccountRecovery {
         Home home = debtor.home();
         debtor.setHome(
                 new Home(home.created(), home.openingBalance(), home.creditLimit(), sums.debits(), sums.credits())
-                        .with(home.status()));
+                        .limitedAs(home));
         // What was repaid twice goes back.
         borrowUpTo(debtor, debtor.rights().subtract(debtor.debt()).max(debtor.rights()));
         if (debtor.owes()) postings.debts.add(debtor);

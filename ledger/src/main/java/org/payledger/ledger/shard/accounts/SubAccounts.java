@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Exact;
@@ -16,6 +17,7 @@ import org.payledger.ledger.protocol.Evidence;
 import org.payledger.ledger.protocol.Link;
 import org.payledger.ledger.protocol.Need;
 import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.protocol.SalesWindow;
 import org.payledger.ledger.protocol.Sums;
 import org.payledger.ledger.shard.state.Header;
 import org.payledger.ledger.shard.state.OwnedSlots;
@@ -26,6 +28,7 @@ import org.payledger.ledger.shard.state.RuleVersion;
 /** A shard's side of opening and retiring parts, and of moving rights between a part and its home. */
 public final class SubAccounts {
     private static final int ROWS_PER_SWEEP = 1000;
+    private static final Exact EVERYTHING = new Exact(Long.MAX_VALUE, 0);
 
     private final LedgerRules rules;
     private final Header header;
@@ -63,7 +66,7 @@ public final class SubAccounts {
                 case Evidence.Grant grant -> {
                     if (account != null && !account.isHome()) account.receive(grant.counters());
                 }
-                case Evidence.Unknown _,Evidence.Solvency _,Evidence.Bound _,Evidence.Exhausted _,Evidence.Swept _,Evidence.Status _,Evidence.PaidAtOpening _,Evidence.Dated _,Evidence.Amended _ ->
+                case Evidence.Unknown _,Evidence.Solvency _,Evidence.Bound _,Evidence.Exhausted _,Evidence.Swept _,Evidence.Sold _,Evidence.Status _,Evidence.PaidAtOpening _,Evidence.Dated _,Evidence.Amended _ ->
                     {
                     }
             }
@@ -99,6 +102,15 @@ public final class SubAccounts {
         return part(gather.account()).doubting(part == null ? null : postings.doubted(part));
     }
 
+    public Reply gather(Command.GatherSales gather) {
+        Reply reply = gather(new Command.Gather(gather.account(), gather.home(), EVERYTHING, gather.rank()));
+        return reply instanceof Reply.Part ? partAndSales(gather.account(), gather.window()) : reply;
+    }
+
+    public Reply partAndSales(String id, SalesWindow window) {
+        return new Reply.PartAndSales(part(id), postings.withholding.salesOf(id, window));
+    }
+
     public Reply ask(Command.Ask ask) {
         admit(ask.evidence());
         Need need = ask.need();
@@ -123,6 +135,7 @@ public final class SubAccounts {
             if (!need.forced()) return new Reply.Provided(bound(ask.evidence(), home.id()));
             postings.borrowUpTo(home, wanted);
         }
+        if (home.terms() != null && need.isVoluntary()) return grantPayable(ask, home, link);
         Exact spare = postings.turns.spare(home, need.rank());
         Exact missing = least.add(need.forced() ? Exact.ZERO : home.debt()).subtract(spare);
         boolean takesLess = need.upTo() != null && ask.evidence().contains(new Evidence.Swept(home.id()))
@@ -137,6 +150,24 @@ public final class SubAccounts {
         Counters counters = link.counters().give(wanted.min(spare));
         book.setLink(home, link.with(counters));
         return new Reply.Provided(new Evidence.Grant(home.id(), counters));
+    }
+
+    /** Under payout terms the asker's own rights may be withheld, so it gives them all up, and is granted its whole debit. */
+    private Reply grantPayable(Command.Ask ask, Account home, Link link) {
+        Need need = ask.need();
+        Exact wanted = Exact.valueOf(Objects.requireNonNullElse(need.upTo(), need.debit()));
+        Exact payable = postings.withholding.payable(home, postings.turns.spare(home, need.rank()), ask.evidence());
+        Exact earned = postings.withholding.earnedWhenSwept(home, ask.shard(), ask.evidence());
+        boolean takesLess = need.upTo() != null && payable.signum() > 0 && !wasGrantedSinceSweep(ask, link);
+        if (earned == null || (payable.compareTo(wanted) < 0 && !takesLess)) {
+            postings.turns.await(need, wanted);
+            return new Reply.Lacking(ownedSlots.shard,
+                    List.of(postings.need(home, need.debit(), wanted, false, need.upTo(), null).ranked(need.rank())));
+        }
+        postings.turns.answered(need);
+        Counters counters = link.counters().give(wanted.min(payable));
+        book.setLink(home, link.with(counters));
+        return new Reply.Provided(new Evidence.Grant(home.id(), counters, earned));
     }
 
     /** Another attempt at the same debit may then have got what the sweep brought, and have lost it to a third. */

@@ -18,7 +18,7 @@ public final class NamedRows {
 
     private static final Table[] TABLES = {Table.CLAIMS, Table.RESULTS, Table.ACCOUNTS, Table.SPANS, Table.STATES,
             Table.NOTICES, Table.PARKED, Table.DEADLINES, Table.KEY_USES, Table.KEY_FINDINGS, Table.PAYMENT_PARTS,
-            Table.CHARGES, Table.REGISTERS};
+            Table.CHARGES, Table.REGISTERS, Table.SALES};
     private static final Codec<KeyResult> RESULTS = Codec.of(KeyResult.class);
 
     /** Whether the way from one row to the next has led to the disk, since this was last cleared. */

@@ -13,7 +13,9 @@ import org.payledger.ledger.model.Accounts;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.IfShort;
 import org.payledger.ledger.model.Leg;
+import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.PayoutTerms;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.Sequel;
@@ -102,7 +104,8 @@ public final class Orders {
             case Order.Release order -> holds.whileOpen(order.hold(),
                     hold -> new Reply.Posted(holds.release(hold, false), false));
             case Order.Refund order -> payments.refund(order, command.key(), claimTime, evidence);
-            case Order.Update order -> update(order, claimTime);
+            case Order.Update order -> atHome(order.account(), claimTime, home -> update(home, order));
+            case Order.SetTerms order -> atHome(order.account(), claimTime, home -> setTerms(home, order));
             case Order.Reversal order -> reverse(order, rank, evidence);
         };
     }
@@ -130,8 +133,9 @@ public final class Orders {
         Posting legs = postings.begin().add(funding, 0, funding.length, definition.currency(), -amount);
         Reply obstacle = postings.unusable(legs, List.of(), evidence);
         if (obstacle != null) return obstacle;
-        legs.add(define(existing, definition), amount);
-        postings.post(journal.begin(OPENING), legs);
+        Account opened = define(existing, definition);
+        postings.post(journal.begin(OPENING), legs.add(opened, amount));
+        postings.sales.exclude(opened, amount);
         return CREATED;
     }
 
@@ -183,20 +187,32 @@ public final class Orders {
     }
 
     /**
-     * Only the home has the status. A claim that is older than the home's arrival is sent on too, since it may have been sent on
+     * Only the home has the status and the terms. A claim that is older than the home's arrival is sent on too, since it may have been sent on
      * before, while the home was away. So a claim that has been turned away once never executes, and its key can take another.
      */
-    private Reply update(Order.Update order, long claimTime) {
-        int slot = SlotMap.slotOf(order.account());
+    private Reply atHome(String id, long claimTime, Function<Account, Reply> update) {
+        int slot = SlotMap.slotOf(id);
         if (!ownedSlots.owns(slot) || recovery.hasHadArrivalsSince(claimTime))
             return new Reply.Elsewhere(ownedSlots.map().shardOf(slot));
-        Account account = book.find(order.account());
-        if (account == null) return Reply.Refused.of(Refusal.Reason.ACCOUNT_NOT_FOUND, order.account());
-        if (!account.kind.isCreated()) return Reply.Refused.of(Refusal.Reason.WRONG_ACCOUNT_KIND, order.account());
-        if (!account.isHome()) return Reply.LATER;
-        account.setStatus(order.status());
-        journal.append(
-                new Cause.Update(order.account(), account.kind, account.currency, order.status(), order.metadata()));
+        Account account = book.find(id);
+        if (account == null) return Reply.Refused.of(Refusal.Reason.ACCOUNT_NOT_FOUND, id);
+        if (!account.kind.isCreated()) return Reply.Refused.of(Refusal.Reason.WRONG_ACCOUNT_KIND, id);
+        return account.isHome() ? update.apply(account) : Reply.LATER;
+    }
+
+    private Reply update(Account home, Order.Update order) {
+        home.setStatus(order.status());
+        return updated(home, order.metadata(), null);
+    }
+
+    private Reply setTerms(Account home, Order.SetTerms order) {
+        if (home.kind != AccountKind.MERCHANT) return Reply.Refused.of(Refusal.Reason.WRONG_ACCOUNT_KIND, home.id());
+        home.setTerms(order.terms());
+        return updated(home, order.metadata(), order.terms());
+    }
+
+    private Reply updated(Account home, Metadata metadata, @Nullable PayoutTerms terms) {
+        journal.append(new Cause.Update(home.id(), home.kind, home.currency, home.status(), metadata, terms));
         return new Reply.Posted(journal.last(), false);
     }
 

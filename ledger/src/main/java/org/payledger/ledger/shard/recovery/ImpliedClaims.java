@@ -201,7 +201,9 @@ public final class ImpliedClaims {
                         metadata, ifShort, merchant);
             case Cause.Reversal reversal ->
                 new Order.Reversal(recorded.resolve(reversal.reverses()), reversal.metadata(), reversal.ifShort());
-            case Cause.Update update -> new Order.Update(update.account(), update.status(), update.metadata());
+            case Cause.Update update -> update.terms() == null
+                    ? new Order.Update(update.account(), update.status(), update.metadata())
+                    : new Order.SetTerms(update.account(), update.terms(), update.metadata());
             case Cause.Administration _,Cause.Creation _,Cause.Opening _,Cause.Notification _,Cause.Reported _,Cause.Shortfall _,Cause.Repayment _,Cause.Seal _ ->
                 throw new IllegalStateException("no key leads to " + recorded);
         };

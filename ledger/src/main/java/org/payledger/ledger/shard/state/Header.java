@@ -82,6 +82,11 @@ public final class Header {
         return CODEC.read(new Decoder(bytes, 1, bytes.length - 1));
     }
 
+    /** The rules of the last log entry, as far as they are stored. */
+    public static RuleVersion rulesIn(StoreReader store) {
+        return rulesOf(store.get(Table.REGISTERS, RowKeys.HEADER));
+    }
+
     /** Throws unless this release can read the rows that a stored header belongs to. */
     private static RuleVersion rulesOf(byte @Nullable [] header) {
         int format = header == null ? FORMAT : new Decoder(header).readByte();

@@ -70,10 +70,11 @@ public record Shape(String name, Use use, boolean expires) {
         return ALL.stream().filter(shape -> shape.name.equals(name)).findFirst().orElseThrow();
     }
 
-    /** Refunds, disputes, charges, thawed transactions and packed uses pile up, and old ones are seldom read. */
+    /** Refunds, disputes, charges, thawed transactions, packed uses and days of sales pile up, and old ones are seldom read. */
     public boolean pilesUp() {
         return name.equals(Table.CHARGES.name()) || name.equals(Table.PAYMENT_PARTS.name())
-                || name.equals(Table.THAWED.name()) || name.equals(Table.USE_FILTERS.name());
+                || name.equals(Table.THAWED.name()) || name.equals(Table.USE_FILTERS.name())
+                || name.equals(Table.SALES.name());
     }
 
     /** Whether most rows are written under a key that has not just been looked for. */

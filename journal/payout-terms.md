@@ -1,0 +1,44 @@
+# Payout terms
+
+## The problem
+
+A trial of the ledger as a marketplace found that paying out at T+2, or keeping a reserve, needed a second ledger. A merchant's money lies in
+sub-accounts on many shards, and payments may not get slower, so the question was where to keep what is withheld.
+
+## The options
+
+| Option | Outcome |
+|---|---|
+| Release each payment on its own date | Not built. It at least doubles the writes. |
+| Release one bucket for each day | Not built. It keeps sub-accounts open for months, and refunds need new rules. Only its arithmetic was taken. |
+| Read sales from past balances | Not built. Marks mix in payouts and pending money, and need entries that leave the nodes after 40 days. |
+| A cut-off that the payout job sends | Not built, since it enforces nothing. |
+| **Limit the debit, by each sub-account's sales of each day** | Chosen. Nothing is ever released, so there is no background work. |
+
+A prototype model ran every order of 64 stories on two shards, and then removed 16 rules in turn, each of which broke it. It had no splits, moves,
+restores or eviction. It also showed that a racing dispute cannot be promised to count as later than just one payout: a second payout that saw the
+dispute may take what the first had counted on. A counter on the home would close that, but would make a merchant's debits retry each other.
+
+## Where sales are kept
+
+The design had the latest day in the account's row, and earlier days in a table. That changes the short row, the code that stores it in place and the
+audit's reader of it, and adds to every payment. But the row already has a sum that grows with every sale, and the time of its last entry. So the day's
+first entry writes what the part had earned before it, and a day's sales are a difference. A plain payment costs one comparison. Refunds and
+transfers to a merchant pay instead, with one more row to read and write.
+
+Deleting rows after 200 days would need a scan, or a sweep. The key has the day modulo 200, so a new day replaces an old one with a blind write.
+
+## What building it changed
+
+- In the prototype, a debit on another shard got 503 if a sale came between its first try and the sweep, so a busy merchant could starve it. The grant
+  now says what the part had earned when it was swept, and the debit needs one sweep.
+- A home never decides from its own row, even if it has no other parts. That costs a round trip, but its scan of sales is then always announced by
+  the evidence, and is read ahead off the shard's thread.
+- With a delay of 0, a sale that a shard with a faster clock had dated tomorrow would have been delayed. An age is never negative now.
+- The first row of a day went through the general codec, and allocated enough to break the test of a payment's garbage.
+
+## How it is checked
+
+`PayoutTermsTest` has each rule, and `PayableOverDaysTest` works `payable` out afresh after each step of months. The simulations and the fault test tell
+`PayoutTermsStory` from seed 130,000,000,000, and `TermsCheck` judges it from the feed alone. Their runs last seconds, so only the bare seeds whose dates
+jump cross a midnight.

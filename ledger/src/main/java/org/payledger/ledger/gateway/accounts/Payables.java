@@ -1,0 +1,136 @@
+package org.payledger.ledger.gateway.accounts;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.payledger.codec.Exact;
+import org.payledger.ledger.gateway.calls.Calls;
+import org.payledger.ledger.gateway.calls.Futures;
+import org.payledger.ledger.gateway.calls.Unavailable;
+import org.payledger.ledger.model.PayoutTerms;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Evidence;
+import org.payledger.ledger.protocol.HomeView;
+import org.payledger.ledger.protocol.Link;
+import org.payledger.ledger.protocol.Need;
+import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.protocol.RecentSales;
+import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.protocol.SalesWindow;
+import org.payledger.ledger.protocol.Sums;
+
+/** The gateway's side of payout terms: reads a merchant together with its recent sales, and sweeps it for a debit. */
+public final class Payables {
+    /** A home, and then each part that its window concerns. */
+    private record Reading(Reply.HomeAndSales home, Map<Integer, Reply.PartAndSales> parts) {
+        /** The home's word stands for the other parts, which are frozen. */
+        SubAccountsView span() {
+            return new SubAccountsView(home.view(), home.view().links().stream().map(link -> {
+                Reply.PartAndSales read = parts.get(link.shard());
+                return read == null
+                        ? new SubAccountsView.Visited(link, requireNonNull(link.frozen()).sums(),
+                                link.counters().mirrored())
+                        : new SubAccountsView.Visited(link, read.part().sums(), read.part().counters());
+            }).toList());
+        }
+
+        RecentSales sales() {
+            return home.sales().plus(salesOf(parts));
+        }
+
+        Exact withheld() {
+            return sales().withheld(home.window().terms());
+        }
+    }
+
+    private final Calls calls;
+    private final SubAccountReads spans;
+
+    public Payables(Calls calls, SubAccountReads spans) {
+        this.calls = calls;
+        this.spans = spans;
+    }
+
+    /** Empty unless the account has been created or used. */
+    public CompletableFuture<Optional<Payable>> payable(String id) {
+        return payable(id, 1);
+    }
+
+    private CompletableFuture<Optional<Payable>> payable(String id, int reads) {
+        return read(id).thenCompose(found -> found.isEmpty() || found.get().span().coherent()
+                ? completedFuture(found.map(Payables::payableOf))
+                : spans.beforeRereading(reads).thenCompose(_ -> payable(id, reads + 1)));
+    }
+
+    private static Payable payableOf(Reading reading) {
+        HomeView view = reading.home.view();
+        Sums sums = reading.span().sums();
+        Exact available = sums.earned().subtract(sums.spent()).subtract(view.home().debt())
+                .add(Exact.valueOf(view.home().creditLimit()));
+        RecentSales sales = reading.sales();
+        return new Payable(view.definition(), view.home().terms(), available.toBigInteger(),
+                sales.delayed().toBigInteger(), sales.reserved(reading.home.window().terms()).toBigInteger());
+    }
+
+    /**
+     * Takes all rights home for one debit, with the reports that the home needs to decide it, and bounds what is payable.
+     * It needs every part that may have sales in the window.
+     */
+    CompletableFuture<List<Evidence>> sweep(Need need, HomeView home, PayoutTerms terms, long since) {
+        String id = home.id();
+        var window = new SalesWindow(terms, PayoutTerms.dayOf(calls.clock()));
+        return visit(home, window, link -> calls.writeUntilDone(link.shard(),
+                new Command.Dated(since, new Command.GatherSales(id, link.counters(), need.rank(), window)))
+                .thenApply(Unavailable::unlessOutdated)).thenCompose(parts -> {
+                    SubAccountsView first = new Reading(new Reply.HomeAndSales(home, window, RecentSales.NONE), parts)
+                            .span();
+                    List<Evidence> evidence = new ArrayList<>();
+                    parts.forEach((shard, read) -> evidence.add(new Evidence.Yield(id, shard, read.part().counters())));
+                    evidence.add(new Evidence.Sold(id, home.shard(), home.counters().era(), window, salesOf(parts),
+                            first.parts().stream().map(part -> new Evidence.Sold.Part(part.link().shard(),
+                                    part.counters(), part.sums().earned())).toList()));
+                    return read(id).thenApply(second -> {
+                        second.ifPresent(reading -> evidence.add(new Evidence.Bound(id, atMost(reading, first))));
+                        return evidence;
+                    });
+                });
+    }
+
+    /** What a part has earned less what is withheld of it never falls, so both must come from the second reading. */
+    private static Exact atMost(Reading second, SubAccountsView first) {
+        return second.span().spendableAtMost(first).subtract(second.withheld());
+    }
+
+    private CompletableFuture<Optional<Reading>> read(String id) {
+        return calls.atOwner(SlotMap.slotOf(id), shard -> calls.read(shard, new Query.HomeAndSales(id)))
+                .thenCompose(reply -> reply instanceof Reply.HomeAndSales home
+                        ? visit(home.view(), home.window(),
+                                link -> calls.read(link.shard(), new Query.PartAndSales(id, home.window())))
+                                .thenApply(parts -> Optional.of(new Reading(home, parts)))
+                        : completedFuture(Optional.empty()));
+    }
+
+    private static CompletableFuture<Map<Integer, Reply.PartAndSales>> visit(HomeView home, SalesWindow window,
+            Function<Link, CompletableFuture<Reply>> ask) {
+        return Futures.all(home.links().stream().filter(window::concerns).toList(), ask).thenApply(replies -> {
+            Map<Integer, Reply.PartAndSales> parts = new TreeMap<>();
+            for (Reply reply : replies) {
+                var read = (Reply.PartAndSales) reply;
+                parts.put(read.part().shard(), read);
+            }
+            return parts;
+        });
+    }
+
+    private static RecentSales salesOf(Map<Integer, Reply.PartAndSales> parts) {
+        return parts.values().stream().map(Reply.PartAndSales::sales).reduce(RecentSales.NONE, RecentSales::plus);
+    }
+}
