@@ -37,6 +37,16 @@ Deleting rows after 200 days would need a scan, or a sweep. The key has the day 
 - With a delay of 0, a sale that a shard with a faster clock had dated tomorrow would have been delayed. An age is never negative now.
 - The first row of a day went through the general codec, and allocated enough to break the test of a payment's garbage.
 
+## The two flags
+
+`keep_fee` is on the payment, since a processor may report a refund that nobody requested. `confirmed` is not the default, which would ignore old
+programs' failures. Waiting notices are applied in their payment's own command, and a kept fee lets them take more than it brings. So such a payment
+first fetches or borrows each merchant's fee. The prototype did that for any waiting notice, and a waiting success then hid rights from a payout.
+
+A share below zero counts as no sales, which the entries of one record do not show. The audit would need each such payment's running share, without
+bound, so the record carries the change as `belowZero`. `reconcile` would have called every confirmed wallet payment missing in the report, and now
+leaves them out.
+
 ## How it is checked
 
 `PayoutTermsTest` has each rule, and `PayableOverDaysTest` works `payable` out afresh after each step of months. The simulations and the fault test tell

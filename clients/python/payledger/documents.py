@@ -78,6 +78,10 @@ class Capture(_Labelled):
     amount: int
     fee: NotRequired[int]
     splits: NotRequired[list[Split]]
+    # Refunds and disputes return no fee.
+    keep_fee: NotRequired[bool]
+    # A wallet payment succeeds at once, and waits for no notification.
+    confirmed: NotRequired[bool]
 
 
 class NewPayment(Capture):
@@ -120,6 +124,8 @@ class Payment(_Labelled):
     splits: NotRequired[list[Split]]
     amount: int
     fee: int
+    keep_fee: NotRequired[bool]
+    confirmed: NotRequired[bool]
     currency: str
     status: Literal["pending", "failed", "succeeded"]
     created: str
@@ -172,6 +178,8 @@ class Transaction(_Labelled):
     actor: NotRequired[str]
     pending: NotRequired[list[Leg]]
     processor: NotRequired[str]
+    keep_fee: NotRequired[bool]
+    confirmed: NotRequired[bool]
     account: NotRequired[dict[str, Any]]
 
 

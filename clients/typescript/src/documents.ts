@@ -71,9 +71,17 @@ export interface Split {
 /** A card payment needs no customer. One that it names only lists it. */
 export type Payer = { customer: string } | { processor: string; customer?: string };
 
-export type Capture = Labelled & { amount: number } & ({ fee: number } | { splits: Split[] });
+/** An answer has each only if it is true. */
+export interface Flagged extends Labelled {
+  /** Refunds and disputes return no fee. */
+  keep_fee?: boolean;
+  /** A wallet payment succeeds at once, and waits for no notification. */
+  confirmed?: boolean;
+}
 
-export type NewPayment = Labelled & Payer & { currency: string } & (Split | { amount: number; splits: Split[] });
+export type Capture = Flagged & { amount: number } & ({ fee: number } | { splits: Split[] });
+
+export type NewPayment = Flagged & Payer & { currency: string } & (Split | { amount: number; splits: Split[] });
 
 export interface Entry {
   account: string;
@@ -81,7 +89,7 @@ export interface Entry {
   amount: number;
 }
 
-export interface Payment extends Labelled {
+export interface Payment extends Flagged {
   id: string;
   customer: string | null;
   /** Null if it has splits. */
@@ -151,7 +159,7 @@ export interface NewReversal extends Labelled {
   allow_owed?: boolean;
 }
 
-export interface Transaction extends Labelled {
+export interface Transaction extends Flagged {
   id: string;
   type: string;
   time: string;

@@ -500,6 +500,8 @@ paths:
                 splits: {$ref: '#/components/schemas/Splits'}
                 amount: {$ref: '#/components/schemas/Amount'}
                 fee: {$ref: '#/components/schemas/AmountOrZero'}
+                keep_fee: {$ref: '#/components/schemas/KeepFee'}
+                confirmed: {$ref: '#/components/schemas/Confirmed'}
                 metadata: {$ref: '#/components/schemas/Metadata'}
                 reference: {$ref: '#/components/schemas/Reference'}
       responses:
@@ -1750,6 +1752,8 @@ components:
       type: string
       pattern: '^[a-z0-9_-]{1,32}$'
       description: The money comes from `processor:<name>:<currency>`, and is pending until the processor confirms it.
+    KeepFee: {type: boolean, description: 'Refunds and disputes return no fee, so the merchant bears all of them. An answer has it only if it is true.'}
+    Confirmed: {type: boolean, description: 'A wallet payment is made together with its `payment.succeeded`. It is not for a card. An answer has it only if it is true.'}
     AllowOwed: {type: boolean, description: It is never refused for lack of funds. What an account lacks appears on its `owed:` account.}
     Split:
       type: object
@@ -1812,6 +1816,8 @@ components:
         merchant: {$ref: '#/components/schemas/AccountId'}
         amount: {$ref: '#/components/schemas/Amount'}
         fee: {$ref: '#/components/schemas/AmountOrZero', description: At most the amount. The merchant gets the rest.}
+        keep_fee: {$ref: '#/components/schemas/KeepFee'}
+        confirmed: {$ref: '#/components/schemas/Confirmed'}
         currency: {$ref: '#/components/schemas/Currency'}
         metadata: {$ref: '#/components/schemas/Metadata'}
         reference: {$ref: '#/components/schemas/Reference'}
@@ -1828,6 +1834,8 @@ components:
         splits: {$ref: '#/components/schemas/Splits'}
         amount: {type: integer, format: int64}
         fee: {type: integer, format: int64}
+        keep_fee: {$ref: '#/components/schemas/KeepFee'}
+        confirmed: {$ref: '#/components/schemas/Confirmed'}
         currency: {$ref: '#/components/schemas/Currency'}
         metadata: {$ref: '#/components/schemas/Metadata'}
         reference: {$ref: '#/components/schemas/Reference'}
@@ -1922,6 +1930,8 @@ components:
         entries: {type: array, items: {$ref: '#/components/schemas/Leg'}}
         pending: {type: array, items: {$ref: '#/components/schemas/Leg'}, description: 'By how much it changes each account''s pending money, if it does.'}
         processor: {type: string}
+        keep_fee: {$ref: '#/components/schemas/KeepFee'}
+        confirmed: {$ref: '#/components/schemas/Confirmed'}
         metadata: {$ref: '#/components/schemas/Metadata'}
         reference: {$ref: '#/components/schemas/Reference'}
         payment: {type: string}

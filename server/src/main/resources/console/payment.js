@@ -40,7 +40,7 @@ export async function paymentPage(id) {
         payment.splits ? count(payment.splits.length, 'merchant') : accountLink(payment.merchant)]),
       payment.amount_captured != null && tile('Captured', amount(payment.amount_captured), 'as the processor reports',
         payment.amount_captured === payment.amount ? 'plain' : 'warn'),
-      tile('Fee', amount(payment.fee), 'as first charged'),
+      tile('Fee', amount(payment.fee), payment.keep_fee ? 'kept after refunds and disputes' : 'as first charged'),
       tile('Refunded', amount(payment.amount_refunded), 'refunds that succeeded'),
       tile('Disputed', amount(payment.amount_disputed), 'open and lost disputes')),
     el('div', { class: 'columns wide' },

@@ -39,6 +39,8 @@ public final class Bodies {
         optional(out, ",\"merchant\":", payment.merchant());
         optional(out, ",\"processor\":", payment.processor());
         optional(out, ",\"reference\":", payment.reference());
+        if (payment.keepFee() != null) out.ascii(",\"keep_fee\":" + payment.keepFee());
+        if (payment.confirmed() != null) out.ascii(",\"confirmed\":" + payment.confirmed());
         if (payment.metadata() == null || payment.metadata().isEmpty()) return out.ascii("}");
         String before = ",\"metadata\":{";
         for (Map.Entry<String, String> field : payment.metadata().entrySet()) {

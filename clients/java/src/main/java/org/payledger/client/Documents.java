@@ -47,6 +47,7 @@ final class Documents {
         Long amount = null, fee = null, refunded = null, disputed = null, captured = null;
         String processor = null, reference = null;
         List<Split> splits = null;
+        Boolean keepFee = null, confirmed = null;
         Payment.Status status = null;
         Instant created = null;
         Map<String, String> metadata = Map.of();
@@ -60,6 +61,8 @@ final class Documents {
                 case "merchant" -> merchant = textOrNull(json);
                 case "processor" -> processor = text(json);
                 case "reference" -> reference = text(json);
+                case "keep_fee" -> keepFee = json.getBooleanValue();
+                case "confirmed" -> confirmed = json.getBooleanValue();
                 case "splits" -> splits = list(json, Documents::split);
                 case "amount" -> amount = json.getLongValue();
                 case "fee" -> fee = json.getLongValue();
@@ -82,7 +85,7 @@ final class Documents {
                 got(json, amount),
                 got(json, fee), got(json, currency), metadata, got(json, created), got(json, refunded),
                 got(json, disputed), charge, account, captured, refunds, disputes, entries, processor, splits,
-                reference);
+                reference, keepFee, confirmed);
     }
 
     static Account account(JsonParser json) {

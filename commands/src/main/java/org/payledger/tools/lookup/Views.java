@@ -65,7 +65,8 @@ public final class Views {
             var fields = new Fields(payment.currency()).text("id", payment.id()).text("status", payment.status())
                     .text("customer", payment.customer()).text("merchant", payment.merchant())
                     .text("processor", payment.processor()).text("reference", payment.reference())
-                    .money("amount", payment.amount()).money("fee", payment.fee()).text("created", payment.created())
+                    .money("amount", payment.amount()).money("fee", payment.fee()).text("keep fee", payment.keepFee())
+                    .text("confirmed", payment.confirmed()).text("created", payment.created())
                     .text("charge", payment.charge()).text("processor account", payment.processorAccount())
                     .money("captured", payment.amountCaptured());
             Objects.requireNonNullElse(payment.splits(), List.<Split>of())

@@ -48,6 +48,9 @@ public final class HoldCommand {
         private Shares shares;
 
         @Mixin
+        private PaymentFlags flags;
+
+        @Mixin
         private Metadata metadata;
 
         @Override
@@ -55,7 +58,7 @@ public final class HoldCommand {
             var capture = new Capture(amount, shares.feeWithoutSplits(), metadata.fields(),
                     shares.splits(() -> client().hold(hold)
                             .orElseThrow(() -> new CommandFailure("there is no such hold")).merchant(), amount),
-                    metadata.reference);
+                    metadata.reference, flags.keepFee, flags.confirmed);
             views()
                     .payment(send((client, key) -> client.captureHold(key, hold, capture)));
         }

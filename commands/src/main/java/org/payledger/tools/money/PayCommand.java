@@ -17,6 +17,9 @@ public final class PayCommand extends KeyedCommand {
     @Mixin
     private Shares shares;
 
+    @Mixin
+    private PaymentFlags flags;
+
     @Option(names = "--processor", paramLabel = "NAME", description = "Take it by card. The money is pending until this processor confirms it.")
     private @Nullable String processor;
 
@@ -27,7 +30,8 @@ public final class PayCommand extends KeyedCommand {
     void move() {
         List<Split> splits = shares.splits(() -> money.to, money.amount);
         var payment = new NewPayment(money.customer(processor), splits == null ? money.to : null, money.amount,
-                shares.feeWithoutSplits(), money.currency, metadata.fields(), processor, splits, metadata.reference);
+                shares.feeWithoutSplits(), money.currency, metadata.fields(), processor, splits, metadata.reference,
+                flags.keepFee, flags.confirmed);
         views().payment(send((client, key) -> client.pay(key, payment)));
     }
 }

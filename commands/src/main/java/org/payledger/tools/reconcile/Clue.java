@@ -97,10 +97,15 @@ public sealed interface Clue {
      * The ledger took the payment.
      *
      * @param hold the card's hold that it captured
+     * @param confirmed whether it is a wallet payment that needed no processor
      */
     @Tag(2)
     record Made(String payment, String payer, long amount, String currency, long time,
-            @Nullable String hold) implements Clue {
+            @Nullable String hold, boolean confirmed) implements Clue {
+        Made(String payment, String payer, long amount, String currency, long time, @Nullable String hold) {
+            this(payment, payer, amount, currency, time, hold, false);
+        }
+
         SaleIds ids() {
             return new SaleIds(payment, hold);
         }
@@ -159,7 +164,7 @@ public sealed interface Clue {
         if (transaction.type().equals("payment")) {
             Entry payer = transaction.entries().getFirst();
             return Optional.of(new Made(transaction.id(), payer.account(), -payer.amount(), payer.currency(), time,
-                    transaction.processor() == null ? null : transaction.hold()));
+                    transaction.processor() == null ? null : transaction.hold(), transaction.confirmed() != null));
         }
         Transaction.Fact fact = transaction.fact();
         String payment = transaction.payment();

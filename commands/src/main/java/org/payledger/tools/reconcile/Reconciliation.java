@@ -273,13 +273,13 @@ final class Reconciliation {
     }
 
     private boolean isOutOfScope(List<Clue> clues) {
-        return (!currencies.isEmpty() || processor != null)
-                && Clue.only(Row.class, clues).stream().noneMatch(Row::isOwn)
+        return Clue.only(Row.class, clues).stream().noneMatch(Row::isOwn)
                 && clues.stream().anyMatch(clue -> clue instanceof Clue.Made made && !isCovered(made));
     }
 
     private boolean isCovered(Clue.Made made) {
-        return (currencies.isEmpty() || currencies.contains(made.currency())) && isOfProcessor(made);
+        return !made.confirmed() && (currencies.isEmpty() || currencies.contains(made.currency()))
+                && isOfProcessor(made);
     }
 
     private boolean isOfProcessor(Clue.Made made) {

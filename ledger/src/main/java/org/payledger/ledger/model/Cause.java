@@ -22,6 +22,11 @@ public sealed interface Cause {
         return null;
     }
 
+    /** By how much further such a record takes each merchant's share below zero, as only a kept fee can. Null if it changes none. */
+    default @Nullable List<Leg> belowZero() {
+        return null;
+    }
+
     /** The earlier payment whose money it may change. */
     default @Nullable Earlier aboutPayment() {
         return switch (this) {
@@ -57,12 +62,13 @@ public sealed interface Cause {
      */
     @Tag(2)
     record Payment(Metadata metadata, @Nullable Earlier hold, @Since(6) @Nullable String processor,
-            @Since(6) @Nullable List<Long> splitFees, @Since(6) @Nullable Metadata asked) implements Cause {
+            @Since(6) @Nullable List<Long> splitFees, @Since(6) @Nullable Metadata asked,
+            @Since(8) @Nullable PaymentFlags flags) implements Cause {
         /** The index of the first merchant's entry. */
         public static final int MERCHANT = 1;
 
         public Payment(Metadata metadata, @Nullable Earlier hold) {
-            this(metadata, hold, null, null, null);
+            this(metadata, hold, null, null, null, null);
         }
 
         /** The kind of the account of one of its entries. */
@@ -96,17 +102,19 @@ public sealed interface Cause {
 
     /** A fact that changed what is known of a payment. It has entries only if it moved money. */
     @Tag(5)
-    record Notification(Earlier payment, Fact fact, @Since(6) @Nullable List<Leg> pending) implements Cause {
+    record Notification(Earlier payment, Fact fact, @Since(6) @Nullable List<Leg> pending,
+            @Since(8) @Nullable List<Leg> belowZero) implements Cause {
         public Notification(Earlier payment, Fact fact) {
-            this(payment, fact, null);
+            this(payment, fact, null, null);
         }
     }
 
     @Tag(6)
     record Refund(Earlier payment, String refund, long amount, Metadata metadata, @Since(6) @Nullable List<Leg> pending,
-            @Since(6) @Nullable IfShort ifShort, @Since(6) @Nullable String merchant) implements Cause {
+            @Since(6) @Nullable IfShort ifShort, @Since(6) @Nullable String merchant,
+            @Since(8) @Nullable List<Leg> belowZero) implements Cause {
         public Refund(Earlier payment, String refund, long amount, Metadata metadata) {
-            this(payment, refund, amount, metadata, null, null, null);
+            this(payment, refund, amount, metadata, null, null, null, null);
         }
     }
 
@@ -148,7 +156,8 @@ public sealed interface Cause {
 
     /** Like {@link Notification}, for a notice that names a charge. */
     @Tag(40)
-    record Reported(Earlier payment, Notice notice, @Since(6) @Nullable List<Leg> pending) implements Cause {}
+    record Reported(Earlier payment, Notice notice, @Since(6) @Nullable List<Leg> pending,
+            @Since(8) @Nullable List<Leg> belowZero) implements Cause {}
 
     /** An account was created. It has no entries, and any {@link Opening} follows it. */
     @Tag(13)

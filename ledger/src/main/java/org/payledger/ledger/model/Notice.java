@@ -54,6 +54,10 @@ public sealed interface Notice {
         return report != null && report.isDismissal();
     }
 
+    default boolean isRefundOrDispute() {
+        return isDispute() || this instanceof Refund || (this instanceof Plain plain && plain.fact.type().isRefund());
+    }
+
     default boolean isDispute() {
         return this instanceof Dispute || (this instanceof Plain plain && plain.fact.type().isDispute());
     }

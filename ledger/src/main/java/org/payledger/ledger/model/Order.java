@@ -28,7 +28,8 @@ public sealed interface Order {
     /** The same order with another {@link #subject}. */
     default Order about(TransactionId other) {
         return switch (this) {
-            case Capture capture -> new Capture(other, capture.amount, capture.fee, capture.metadata, capture.splits);
+            case Capture capture ->
+                new Capture(other, capture.amount, capture.fee, capture.metadata, capture.splits, capture.flags);
             case Release _ -> new Release(other);
             case Refund refund ->
                 new Refund(other, refund.refund, refund.amount, refund.metadata, refund.ifShort, refund.merchant);
@@ -62,7 +63,7 @@ public sealed interface Order {
         return named.filter(Objects::nonNull).filter(account -> !account.isEmpty()).toList();
     }
 
-    /** From a customer's funds to one merchant, with no reference. Any other payment is a {@link Sale}. */
+    /** From a customer's funds to one merchant, with no reference or flags. Any other payment is a {@link Sale}. */
     @Tag(1)
     record Payment(String customer, String merchant, long amount, long fee, String currency, Metadata metadata)
             implements
@@ -74,12 +75,17 @@ public sealed interface Order {
     }
 
     /**
-     * A payment by card, with splits or with a reference. See {@link PaymentTerms}.
+     * A payment by card, or with splits, a reference or flags. See {@link PaymentTerms}.
      */
     @Tag(9)
     @Since(6)
     record Sale(List<Split> splits, boolean itemized, @Nullable String processor, @Nullable String customer,
-            String currency, Metadata metadata) implements Order {
+            String currency, Metadata metadata, @Since(8) @Nullable PaymentFlags flags) implements Order {
+        public Sale(List<Split> splits, boolean itemized, @Nullable String processor, @Nullable String customer,
+                String currency, Metadata metadata) {
+            this(splits, itemized, processor, customer, currency, metadata, null);
+        }
+
         public Sale {
             Split.requireValid(splits);
             Checks.require(itemized || splits.size() == 1, "only splits may name several merchants");
@@ -169,7 +175,11 @@ public sealed interface Order {
     /** Ends a hold with a payment of all or part of it. */
     @Tag(5)
     record Capture(TransactionId hold, long amount, long fee, Metadata metadata,
-            @Since(6) @Nullable List<Split> splits) implements Order {
+            @Since(6) @Nullable List<Split> splits, @Since(8) @Nullable PaymentFlags flags) implements Order {
+        public Capture(TransactionId hold, long amount, long fee, Metadata metadata, @Nullable List<Split> splits) {
+            this(hold, amount, fee, metadata, splits, null);
+        }
+
         public Capture(TransactionId hold, long amount, long fee, Metadata metadata) {
             this(hold, amount, fee, metadata, null);
         }

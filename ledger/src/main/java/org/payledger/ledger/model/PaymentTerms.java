@@ -3,6 +3,7 @@ package org.payledger.ledger.model;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Exact;
 
@@ -14,9 +15,14 @@ import org.payledger.codec.Exact;
  * @param itemized whether the caller gave splits, and not one merchant
  */
 public record PaymentTerms(@Nullable String processor, @Nullable String customer, List<Split> splits, boolean itemized,
-        String currency) {
+        String currency, @Nullable PaymentFlags flags) {
     /** The payment's net for each of its accounts. They sum to zero. */
     public record Shares(long payer, List<Long> merchants, long fees, long disputes) {}
+
+    public PaymentTerms(@Nullable String processor, @Nullable String customer, List<Split> splits, boolean itemized,
+            String currency) {
+        this(processor, customer, splits, itemized, currency, null);
+    }
 
     public PaymentTerms(String customer, String merchant, long amount, long fee, String currency) {
         this(null, customer, List.of(new Split(merchant, amount, fee)), false, currency);
@@ -27,8 +33,8 @@ public record PaymentTerms(@Nullable String processor, @Nullable String customer
     }
 
     public static PaymentTerms of(Order.Sale order) {
-        return new PaymentTerms(order.processor(), order.customer(), order.splits(), order.itemized(),
-                order.currency());
+        return new PaymentTerms(order.processor(), order.customer(), order.splits(), order.itemized(), order.currency(),
+                order.flags());
     }
 
     /** Reads the terms from a payment's record. */
@@ -49,19 +55,29 @@ public record PaymentTerms(@Nullable String processor, @Nullable String customer
         String customer = cause.processor() == null
                 ? payer.account()
                 : entries.size() > feesAt + 1 ? entries.getLast().account() : null;
-        return new PaymentTerms(cause.processor(), customer, List.of(splits), fees != null, payer.currency());
+        return new PaymentTerms(cause.processor(), customer, List.of(splits), fees != null, payer.currency(),
+                cause.flags());
     }
 
     /** The one order that asks for these terms, so that equal requests have equal fingerprints. */
     public Order order(Metadata metadata) {
-        return processor == null && !itemized && metadata.reference() == null
+        return processor == null && !itemized && metadata.reference() == null && flags == null
                 ? new Order.Payment(payer(), splits.getFirst().merchant(), amount(), fee(), currency, metadata)
-                : new Order.Sale(splits, itemized, processor, customer, currency, metadata);
+                : new Order.Sale(splits, itemized, processor, customer, currency, metadata, flags);
     }
 
     /** The account that the money comes from. */
     public String payer() {
         return processor == null ? Objects.requireNonNull(customer) : Accounts.processor(processor, currency);
+    }
+
+    public boolean keepsFee() {
+        return flags != null && flags.keepFee();
+    }
+
+    /** Whether it was made together with its success. */
+    public boolean isConfirmed() {
+        return flags != null && flags.confirmed();
     }
 
     /** Null if the payment is itemized. */
@@ -88,10 +104,14 @@ public record PaymentTerms(@Nullable String processor, @Nullable String customer
 
     public Shares shares(PaymentTotals totals) {
         long[] undone = undone(totals);
+        // Pending money gives no rights, so a share of it may not fall below zero.
+        long[] freeOfFee = keepsFee() && !isPending(totals)
+                ? Apportionment.of(uncollected(totals), splits, Deductions.NONE)
+                : undone;
         Long[] merchants = new Long[undone.length];
         long fees = 0;
         for (int i = 0; i < undone.length; i++) {
-            long kept = splits.get(i).feeKept(undone[i]);
+            long kept = splits.get(i).feeKept(freeOfFee[i]);
             merchants[i] = splits.get(i).amount() - undone[i] - kept;
             fees += kept;
         }
@@ -101,6 +121,14 @@ public record PaymentTerms(@Nullable String processor, @Nullable String customer
     /** How much of each split has gone back to the payer, or is held for disputes. */
     public long[] undone(PaymentTotals totals) {
         return Apportionment.of(returned(totals) + disputed(totals), splits, totals.deductions());
+    }
+
+    private long uncollected(PaymentTotals totals) {
+        return totals.status() == Facts.Status.FAILED ? amount() : Math.min(amount(), totals.uncaptured());
+    }
+
+    private boolean isPending(PaymentTotals totals) {
+        return processor != null && totals.status() == Facts.Status.PENDING;
     }
 
     private long returned(PaymentTotals totals) {
@@ -127,13 +155,13 @@ public record PaymentTerms(@Nullable String processor, @Nullable String customer
 
     /** The entries that take the payment from some totals to others. */
     public List<Leg> change(PaymentTotals from, PaymentTotals to) {
-        boolean same = returned(from) == returned(to) && from.deductions().equals(to.deductions());
+        boolean same = !keepsFee() && returned(from) == returned(to) && from.deductions().equals(to.deductions());
         return same ? List.of() : Leg.difference(legs(shares(to)), legs(shares(from)));
     }
 
     /** What each account has of a card payment that its processor has yet to confirm. */
     public List<Leg> pending(PaymentTotals totals) {
-        if (processor == null || totals.status() != Facts.Status.PENDING) return List.of();
+        if (!isPending(totals)) return List.of();
         Shares shares = shares(totals);
         List<Leg> pending = new ArrayList<>(splits.size() + 1);
         for (int i = 0; i < splits.size(); i++) {
@@ -142,6 +170,14 @@ public record PaymentTerms(@Nullable String processor, @Nullable String customer
         }
         if (shares.fees != 0) pending.add(new Leg(Accounts.fees(currency), currency, shares.fees));
         return pending;
+    }
+
+    /** How far each merchant's share is below zero, if it is. */
+    public List<Leg> belowZero(PaymentTotals totals) {
+        if (!keepsFee()) return List.of();
+        List<Long> shares = shares(totals).merchants;
+        return IntStream.range(0, splits.size()).filter(i -> shares.get(i) < 0)
+                .mapToObj(i -> new Leg(splits.get(i).merchant(), currency, -shares.get(i))).toList();
     }
 
     /** A sum of refunds or disputes, up to the payment's amount. */

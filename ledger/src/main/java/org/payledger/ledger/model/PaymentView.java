@@ -12,6 +12,7 @@ import org.payledger.codec.Since;
  */
 public record PaymentView(PaymentTotals totals, @Nullable Charge charge, List<Line> lines) {
     public static final PaymentView NONE = new PaymentView(PaymentTotals.NONE, null, List.of());
+    public static final PaymentView SUCCEEDED = of(Facts.SUCCEEDED);
 
     /**
      * A refund or dispute.

@@ -8,9 +8,9 @@ public record RefundIds(Cause.Earlier payment, List<String> ids) {
     public static Optional<RefundIds> in(Cause cause) {
         return Optional.ofNullable(switch (cause) {
             case Cause.Refund request -> new RefundIds(request.payment(), List.of(request.refund()));
-            case Cause.Notification(Cause.Earlier payment, Fact fact, _) when fact.type().isRefund() ->
+            case Cause.Notification(Cause.Earlier payment, Fact fact, _, _) when fact.type().isRefund() ->
                 new RefundIds(payment, List.of(fact.plain().id()));
-            case Cause.Reported(Cause.Earlier payment, Notice.Refund refund, _) -> new RefundIds(payment,
+            case Cause.Reported(Cause.Earlier payment, Notice.Refund refund, _, _) -> new RefundIds(payment,
                     refund.request().isEmpty()
                             ? List.of(refund.fact().id())
                             : List.of(refund.fact().id(), refund.request()));

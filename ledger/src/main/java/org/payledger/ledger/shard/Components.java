@@ -127,7 +127,8 @@ final class Components {
         reuse = new KeyReuse(store, rules, header, jumps, keys, uses);
         early = new EarlyNotices(rules, header, ownedSlots, journal, keys, new ParkedNotices(store, header, oldParked),
                 oldParked, payments, cases, lost, reuse);
-        orders = new Orders(header, book, journal, postings, holds, payments, ownedSlots, lost, resending);
+        orders = new Orders(header, book, journal, postings, holds, payments, ownedSlots, lost, resending,
+                early::hasRefundOrDispute);
         moveLog = new MoveLog(store, header, ownedSlots);
         PassedClaims passed = new PassedClaims(store, rules, header, uses);
         moves = new Moves(store, header, ownedSlots, book, postings, keys, uses, early, lost, moveLog, passed);

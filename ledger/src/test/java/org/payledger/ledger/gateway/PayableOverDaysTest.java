@@ -13,6 +13,7 @@ import org.payledger.ledger.model.Facts;
 import org.payledger.ledger.model.IfShort;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.PaymentFlags;
 import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.PayoutTerms;
 import org.payledger.ledger.model.Recorded;
@@ -73,17 +74,17 @@ final class PayableOverDaysTest extends TermsScript {
             case 0 -> applied(payment(payer(shard), shop, amount, fee));
             case 1 -> cardOn(shard, amount, fee);
             case 2 -> applied(new Order.Sale(splits, true, random.nextBoolean() ? "acme" : null, payer(shard), USD,
-                    Metadata.NONE));
+                    Metadata.NONE, PaymentFlags.of(random.nextBoolean(), false)));
             default -> applied(new Order.Capture(
                     applied(new Order.Hold(payer(shard), shop, 1000, USD, 60, Metadata.NONE)).id(), amount, fee,
-                    Metadata.NONE));
+                    Metadata.NONE, null, PaymentFlags.of(random.nextBoolean(), random.nextBoolean())));
         };
     }
 
     private void learn(SplittableRandom random, int step) {
         if (payments.isEmpty()) return;
         Recorded payment = payments.get(Math.max(0, payments.size() - 1 - random.nextInt(8)));
-        long part = 1 + PaymentTerms.of(payment).amount() / 3;
+        long part = 1 + PaymentTerms.of(payment).amount() / 2;
         Fact.Type type = Fact.Type.values()[random.nextInt(Fact.Type.values().length)];
         if (random.nextInt(4) == 0) submit(refund(payment, "own" + step, part, null, null));
         else if (type.isPayment()) notify(payment, type, "", 0);

@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.security.SecureRandom;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.payledger.codec.Exact;
 import org.payledger.codec.MalformedException;
 import org.payledger.ledger.model.AccountKind;
@@ -68,6 +70,8 @@ final class SalesCheck {
         Map<String, Long> changes = new HashMap<>();
         fact.entries().forEach(entry -> changes.merge(entry.account(), entry.amount(), Long::sum));
         fact.pending().forEach(leg -> changes.merge(leg.account(), -leg.amount(), Long::sum));
+        Objects.requireNonNullElse(cause.belowZero(), List.<Leg>of())
+                .forEach(leg -> changes.merge(leg.account(), leg.amount(), Long::sum));
         changes.keySet().removeIf(account -> !isMerchant(view, account));
         changes.forEach((merchant, change) -> {
             byte[] id = merchant.getBytes(UTF_8);

@@ -12,6 +12,7 @@ import org.payledger.ledger.model.Ids;
 import org.payledger.ledger.model.Leg;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.PaymentFlags;
 import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.PaymentTotals;
 import org.payledger.ledger.model.PaymentView;
@@ -68,7 +69,8 @@ public final class Documents {
     /** What a keyed request made, as it was at that moment. */
     static void created(JsonWriter json, Ids ids, Recorded recorded) {
         switch (recorded.cause()) {
-            case Cause.Payment _ -> payment(json, ids, recorded, PaymentView.NONE);
+            case Cause.Payment _ -> payment(json, ids, recorded,
+                    PaymentTerms.of(recorded).isConfirmed() ? PaymentView.SUCCEEDED : PaymentView.NONE);
             case Cause.Transfer _ -> transfer(json, ids, recorded);
             case Cause.Refund refund -> refund(json, ids, recorded, refund);
             case Cause.Hold terms -> hold(json, ids, recorded.id(), recorded.time(), terms, null);
@@ -137,6 +139,7 @@ public final class Documents {
         json.name(AMOUNT).value(terms.amount());
         json.name(FEE).value(terms.fee());
         if (terms.itemized()) splits(json, terms.splits());
+        flags(json, terms.flags());
         json.name(CURRENCY).ascii(terms.currency());
         metadata(json, metadata);
         json.name(CREATED).ascii(Times.ascii(time));
@@ -150,6 +153,11 @@ public final class Documents {
             entry(json, leg.account(), leg.amount()).endObject();
         }
         json.endArray().endObject();
+    }
+
+    private static void flags(JsonWriter json, @Nullable PaymentFlags flags) {
+        if (flags != null && flags.keepFee()) json.field("keep_fee", true);
+        if (flags != null && flags.confirmed()) json.field("confirmed", true);
     }
 
     private static void splits(JsonWriter json, List<Split> splits) {
@@ -246,6 +254,7 @@ public final class Documents {
                 .map(entry -> new Leg(entry.account(), entry.currency(), entry.amount())).toList());
         List<Leg> pending = recorded.pending();
         if (!pending.isEmpty()) legs(json.name("pending"), pending);
+        if (recorded.cause() instanceof Cause.Payment payment) flags(json, payment.flags());
         processor(json, switch (recorded.cause()) {
             case Cause.Payment payment -> payment.processor();
             case Cause.Hold hold -> hold.processor();
@@ -262,7 +271,7 @@ public final class Documents {
             case Cause.Hold _ -> json.field("hold", ids.format(recorded));
             case Cause.HoldEnd end ->
                 json.field("hold", ids.format(Ids.HOLD, recorded.resolve(end.hold())));
-            case Cause.Payment(_, Cause.Earlier hold, _, _, _) when hold != null ->
+            case Cause.Payment(_, Cause.Earlier hold, _, _, _, _) when hold != null ->
                 json.field("hold", ids.format(Ids.HOLD, recorded.resolve(hold)));
             case Cause.Reversal reversal ->
                 json.field("reverses",

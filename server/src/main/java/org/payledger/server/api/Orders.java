@@ -20,6 +20,7 @@ import org.payledger.ledger.model.Ids;
 import org.payledger.ledger.model.IfShort;
 import org.payledger.ledger.model.Leg;
 import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.PaymentFlags;
 import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.PayoutTerms;
 import org.payledger.ledger.model.Split;
@@ -35,7 +36,7 @@ enum Orders {
     UPDATE("/v1/accounts/{id}/updates");
 
     private static final Fields.Names PAYMENT_FIELDS = new Fields.Names("customer", "merchant", "amount", "fee",
-            "currency", "metadata", "reference", "processor", "splits");
+            "currency", "metadata", "reference", "processor", "splits", "keep_fee", "confirmed");
     private static final Fields.Names ACCOUNT_FIELDS = new Fields.Names("id", "kind", "currency", "opening_balance",
             "credit_limit", "allow_negative");
     private static final long DEFAULT_HOLD_SECONDS = TimeUnit.DAYS.toSeconds(7);
@@ -96,7 +97,8 @@ enum Orders {
         return switch (this) {
             case PAYMENT -> {
                 body.only(PAYMENT_FIELDS);
-                if (body.has("processor") || isSplit(body) || body.has("reference")) yield sale(body);
+                if (body.has("processor") || isSplit(body) || body.has("reference") || flags(body) != null)
+                    yield sale(body);
                 yield new Order.Payment(party(body, "customer"), party(body, "merchant"), amount(body, "amount", 1),
                         amount(body, "fee", 0), currency(body), metadata(body));
             }
@@ -132,10 +134,11 @@ enum Orders {
                         metadata(body), processor(body));
             }
             case CAPTURE -> {
-                body.only("amount", "fee", "metadata", "reference", "splits");
+                body.only("amount", "fee", "metadata", "reference", "splits", "keep_fee", "confirmed");
                 List<Split> splits = isSplit(body) ? splits(body) : null;
                 yield new Order.Capture(orMissing(ids.parse(Ids.HOLD, id), id), amount(body, "amount", 1),
-                        splits == null ? amount(body, "fee", 0) : Split.feeOf(splits), metadata(body), splits);
+                        splits == null ? amount(body, "fee", 0) : Split.feeOf(splits), metadata(body), splits,
+                        flags(body));
             }
             case UPDATE -> update(body.only("status", "terms", "metadata", "reference"), id);
             case VOID -> {
@@ -168,8 +171,14 @@ enum Orders {
 
     private static Order sale(Fields body) {
         List<Split> splits = isSplit(body) ? splits(body) : List.of(split(body));
-        return new PaymentTerms(processor(body), customer(body), splits, isSplit(body), currency(body))
+        if (body.has("processor") && body.flag("confirmed", false))
+            throw body.invalid("confirmed", "may not be given with 'processor'");
+        return new PaymentTerms(processor(body), customer(body), splits, isSplit(body), currency(body), flags(body))
                 .order(metadata(body));
+    }
+
+    private static @Nullable PaymentFlags flags(Fields body) {
+        return PaymentFlags.of(body.flag("keep_fee", false), body.flag("confirmed", false));
     }
 
     private static @Nullable String processor(Fields body) {

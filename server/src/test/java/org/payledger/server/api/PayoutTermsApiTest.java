@@ -64,6 +64,27 @@ class PayoutTermsApiTest {
     }
 
     @Test
+    void aPaymentsFlagsAreBoundToItsKeyAndShownOnlyIfTrue() {
+        String sale = "{'customer':'c','merchant':'m','amount':110,'fee':9,'currency':'USD'";
+        String plain = node.keyed("/v1/payments", "plain", sale + "}").body();
+        assertThat(plain).doesNotContain("keep_fee", "confirmed");
+        assertThat(node.keyed("/v1/payments", "plain", sale + ",'keep_fee':false,'confirmed':false}").body())
+                .isEqualTo(plain);
+        assertThat(node.keyed("/v1/payments", "plain", sale + ",'keep_fee':true}").status()).isEqualTo(422);
+
+        var both = node.keyed("/v1/payments", "both", sale + ",'keep_fee':true,'confirmed':true}");
+        assertThat(both.body()).contains(json("'status':'succeeded'"), json("'keep_fee':true,'confirmed':true"))
+                .isEqualTo(node.keyed("/v1/payments", "both", sale + ",'keep_fee':true,'confirmed':true}").body())
+                .isEqualTo(node.get("/v1/payments/" + both.text("id")).body());
+        assertThat(node.keyed("/v1/payments", "card", sale + ",'processor':'acme','confirmed':true}").status())
+                .isEqualTo(400);
+        String hold = node.keyed("/v1/holds", "hold", "{'customer':'c','merchant':'m','amount':5,'currency':'USD'}")
+                .text("id");
+        assertThat(node.keyed("/v1/holds/" + hold + "/capture", "take", "{'amount':5,'fee':1,'confirmed':true}").body())
+                .contains(json("'status':'succeeded'"), "confirmed").doesNotContain("keep_fee");
+    }
+
+    @Test
     void onlyAMerchantHasTermsOrAPayableAmount() {
         assertThat(node.keyed("/v1/accounts/c/updates", "terms", "{'terms':{}}").text("code"))
                 .isEqualTo("wrong_account_kind");

@@ -140,7 +140,7 @@ record Recollection(BackgroundGateway ledger, Naming naming, ChargeFile file) {
         do {
             Page<Recorded> page = timeline(payment, cursor);
             for (Recorded later : page.data()) {
-                if (later.cause() instanceof Cause.Notification(_, Fact fact, _)
+                if (later.cause() instanceof Cause.Notification(_, Fact fact, _, _)
                         && fact.type() == Fact.Type.REFUND_FAILED) {
                     failures.putIfAbsent(fact.id(), later.time());
                 }

@@ -131,7 +131,10 @@ class ClientScenariosTest extends Scenarios {
     @EnumSource
     void aClientSetsPayoutTermsAndReadsWhatIsPayable(Language language) throws Exception {
         try (Driver client = client(language, Map.of())) {
-            client.value("pay", key("sale"), new NewPayment(customer, merchant, 1000, 0, "USD"));
+            JsonNode paid = client.value("pay", key("sale"),
+                    new NewPayment(customer, merchant, 1000, 0, "USD").keepingFee().asConfirmed());
+            assertThat(List.of(paid.path("keep_fee").asBoolean(), paid.path("confirmed").asBoolean()))
+                    .containsOnly(true);
             JsonNode set = client.value("setTerms", key("terms"), merchant, new PayoutTerms(0, 1000, 90));
             assertThat(set.at("/terms/reserve_days").intValue()).isEqualTo(90);
             assertThat(client.value("account", merchant).path("terms")).isEqualTo(set.path("terms"));

@@ -107,6 +107,19 @@ record CommandsTest(TestCluster cluster) {
     }
 
     @Test
+    void paysWithFlagsAndReconcilesNoConfirmedWalletPayment(@TempDir Path dir) throws IOException {
+        run("account create guest customer DKK --opening-balance 2000");
+        run("account create inn merchant DKK");
+        String id = json("pay guest inn 1000 DKK --fee 100 --keep-fee --confirmed").get("id").asString();
+        run("refund " + id + " 500");
+        assertThat(json("show inn").get("balance").asLong()).isEqualTo(400);
+        String hold = json("hold place guest inn 50 DKK").get("id").asString();
+        assertThat(run("hold capture " + hold + " 50 --confirmed")).containsPattern("status +succeeded");
+        Path report = Files.writeString(dir.resolve("report.csv"), "category,payment,source_id,currency,gross\n");
+        run("reconcile " + report + " --currency DKK");
+    }
+
+    @Test
     void reconcilesARefundWhoseNoticeBoreAnotherId(@TempDir Path dir) throws IOException {
         run("account create buyer customer CHF --opening-balance 1000");
         run("account create kiosk merchant CHF");

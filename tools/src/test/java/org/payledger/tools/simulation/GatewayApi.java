@@ -39,6 +39,7 @@ import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Outcome;
+import org.payledger.ledger.model.PaymentFlags;
 import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.PayoutTerms;
 import org.payledger.ledger.model.Recorded;
@@ -182,7 +183,7 @@ record GatewayApi(Gateway gateway, BooleanSupplier wanted) {
                     pay.customer().isEmpty() ? null : pay.customer(),
                     Objects.requireNonNullElseGet(splits(pay.splits()),
                             () -> List.of(new Split(pay.merchant(), pay.amount(), pay.fee()))),
-                    !pay.splits().isEmpty(), pay.currency())
+                    !pay.splits().isEmpty(), pay.currency(), flags(pay.flags()))
                     .order(pay.note() == null
                             ? none
                             : new Metadata(List.of(new Metadata.Label("note", pay.note())), pay.reference()));
@@ -199,7 +200,8 @@ record GatewayApi(Gateway gateway, BooleanSupplier wanted) {
             case Operation.PlaceHold hold -> new Order.Hold(hold.customer(), hold.merchant(), hold.amount(),
                     hold.currency(), hold.expiresInSeconds(), none, hold.processor());
             case Operation.Capture capture ->
-                new Order.Capture(id(capture.hold()), capture.amount(), capture.fee(), none, splits(capture.splits()));
+                new Order.Capture(id(capture.hold()), capture.amount(), capture.fee(), none, splits(capture.splits()),
+                        flags(capture.flags()));
             case Operation.SetStatus set ->
                 new Order.Update(set.account(), set.blocked() ? AccountStatus.DEBITS_BLOCKED : AccountStatus.ACTIVE,
                         new Metadata(List.of(), set.key()));
@@ -208,6 +210,10 @@ record GatewayApi(Gateway gateway, BooleanSupplier wanted) {
                     new Metadata(List.of(), set.key()));
             case Operation.VoidHold end -> new Order.Release(id(end.hold()));
         };
+    }
+
+    private static @Nullable PaymentFlags flags(Views.Flags given) {
+        return PaymentFlags.of(given.keepFee(), given.confirmed());
     }
 
     private static @Nullable List<Split> splits(List<Views.Split> given) {

@@ -83,7 +83,8 @@ record GatewayViews(Ids ids) {
                 terms.itemized()
                         ? terms.splits().stream()
                                 .map(split -> new Views.Split(split.merchant(), split.amount(), split.fee())).toList()
-                        : null);
+                        : null,
+                terms.keepsFee(), terms.isConfirmed());
     }
 
     Views.Hold hold(Tracked hold) {
@@ -120,8 +121,9 @@ record GatewayViews(Ids ids) {
         };
         Cause.Notification notice = switch (cause) {
             case Cause.Notification plain -> plain;
-            case Cause.Reported(var payment, Notice.Refund refund, _) -> new Cause.Notification(payment, refund.fact());
-            case Cause.Reported(var payment, Notice.Dispute dispute, _) ->
+            case Cause.Reported(var payment, Notice.Refund refund, _, _) ->
+                new Cause.Notification(payment, refund.fact());
+            case Cause.Reported(var payment, Notice.Dispute dispute, _, _) ->
                 new Cause.Notification(payment, dispute.fact());
             case Cause.Reported captured -> new Cause.Notification(captured.payment(), Fact.SUCCEEDED);
             default -> null;

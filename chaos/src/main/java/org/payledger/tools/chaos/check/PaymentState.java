@@ -121,13 +121,23 @@ final class PaymentState {
 
     private Amounts shares(Terms terms) {
         long[] undone = undone(terms);
+        boolean keepsFee = terms.flags().keepFee() && (terms.processor() == null || !status.equals("pending"));
+        long[] freeOfFee = keepsFee ? uncollected().undone(terms) : undone;
         var shares = new Amounts();
         for (int i = 0; i < undone.length; i++) {
             Views.Split split = terms.splits().get(i);
-            long feeKept = split.fee() - Math.multiplyExact(split.fee(), undone[i]) / split.amount();
+            long feeKept = split.fee() - Math.multiplyExact(split.fee(), freeOfFee[i]) / split.amount();
             shares.add("fees:" + terms.currency(), feeKept).add(split.merchant(), split.amount() - undone[i] - feeKept);
         }
         return shares;
+    }
+
+    /** The same payment with no refunds or disputes. */
+    private PaymentState uncollected() {
+        var bare = new PaymentState();
+        bare.status = status;
+        bare.uncaptured = uncaptured;
+        return bare;
     }
 
     /** What each split has given: first the refunds that name it, and then the rest a cent at a time. */

@@ -58,7 +58,11 @@ final class Payments {
         names = new RefundNames(history.exchanges(), outcomes);
         outcomes.byTransaction().forEach((id, outcome) -> {
             Terms terms = terms(outcome);
-            if (terms != null) byId.put(id, new Known(id, terms, outcome.window(), new HashMap<>(2)));
+            if (terms != null) {
+                var known = new Known(id, terms, outcome.window(), new HashMap<>(2));
+                if (terms.flags().confirmed()) known.facts().put(Fact.SUCCEEDED, outcome.window());
+                byId.put(id, known);
+            }
             if (outcome.operation() instanceof Capture capture) captures.put(capture.hold(), id);
         });
         for (Exchange exchange : history.exchanges()) {

@@ -102,7 +102,7 @@ record RefusalCheck(Outcomes outcomes, Payments payments, Books books, EndingChe
                                         window));
             }
             // The fee's share is rounded against the payment's earlier refunds, so it is known to within one unit.
-            long feeShare = terms.fee() * refund.amount() / terms.amount();
+            long feeShare = terms.flags().keepFee() ? 0 : terms.fee() * refund.amount() / terms.amount();
             return couldLack(terms.merchants().getFirst(), refund.amount() - feeShare, window)
                     || (terms.fee() > 0 && couldLack("fees:" + terms.currency(), feeShare + 1, window));
         }

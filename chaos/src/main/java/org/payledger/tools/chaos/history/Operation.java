@@ -98,12 +98,18 @@ public sealed interface Operation {
      * @param splits empty unless they stand in place of the merchant, which is then empty
      */
     record Pay(String key, String customer, String merchant, long amount, long fee, String currency,
-            @Nullable String note, @Nullable String processor, List<Views.Split> splits) implements Keyed {
+            @Nullable String note, @Nullable String processor, List<Views.Split> splits,
+            Views.Flags flags) implements Keyed {
         /** A note that begins so is the payment's reference too. */
         public static final String REFERENCE = "invoice-";
 
         public @Nullable String reference() {
             return note != null && note.startsWith(REFERENCE) ? note : null;
+        }
+
+        public Pay(String key, String customer, String merchant, long amount, long fee, String currency,
+                @Nullable String note, @Nullable String processor, List<Views.Split> splits) {
+            this(key, customer, merchant, amount, fee, currency, note, processor, splits, Views.Flags.NONE);
         }
 
         public Pay(String key, String customer, String merchant, long amount, long fee, String currency,
@@ -152,7 +158,12 @@ public sealed interface Operation {
         }
     }
 
-    record Capture(String key, String hold, long amount, long fee, List<Views.Split> splits) implements Keyed {
+    record Capture(String key, String hold, long amount, long fee, List<Views.Split> splits,
+            Views.Flags flags) implements Keyed {
+        public Capture(String key, String hold, long amount, long fee, List<Views.Split> splits) {
+            this(key, hold, amount, fee, splits, Views.Flags.NONE);
+        }
+
         public Capture(String key, String hold, long amount, long fee) {
             this(key, hold, amount, fee, List.of());
         }

@@ -40,7 +40,12 @@ public final class Views {
     public record Payment(String id, String status, @Nullable String customer, @Nullable String merchant, long amount,
             long fee,
             String currency, long amountRefunded, long amountDisputed, List<Part> refunds, List<Part> disputes,
-            List<Entry> entries, @Nullable String processor, @Nullable List<Split> splits) {}
+            List<Entry> entries, @Nullable String processor, @Nullable List<Split> splits, boolean keepFee,
+            boolean confirmed) {}
+
+    public record Flags(boolean keepFee, boolean confirmed) {
+        public static final Flags NONE = new Flags(false, false);
+    }
 
     public record Split(String merchant, long amount, long fee) {}
 

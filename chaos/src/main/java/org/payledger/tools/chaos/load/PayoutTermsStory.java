@@ -104,7 +104,8 @@ public final class PayoutTermsStory {
     private CompletableFuture<?> anything() {
         long amount = 1 + races.amount() / 4;
         return switch (random.nextInt(16)) {
-            case 0, 1, 2 -> sell();
+            case 0, 1 -> sell();
+            case 2, 14 -> sellLate();
             case 3 -> capture();
             case 4, 5, 6 -> ids.isEmpty() ? sell() : deduct(random.nextInt(ids.size()));
             case 7 -> caller.ask(payOut(amount, Funds.REFUSE));
@@ -122,21 +123,38 @@ public final class PayoutTermsStory {
         };
     }
 
-    private CompletableFuture<?> sell() {
+    private Pay sale() {
         long amount = races.amount();
         long fee = random.nextLong(amount / 4 + 1);
         boolean byCard = random.nextBoolean();
         String customer = byCard ? "" : people.shopper(random);
         String processor = byCard ? Cards.PROCESSOR : null;
-        Pay sale = random.nextInt(4) == 0
+        var flags = new Views.Flags(random.nextBoolean(), !byCard && random.nextBoolean());
+        return random.nextInt(4) == 0
                 ? new Pay(newId(random), customer, "", amount + 70, fee + 7, CONTENDED, null, processor,
                         List.of(new Views.Split(people.smallMerchant(random), 70, 7),
-                                new Views.Split(merchant, amount, fee)))
-                : new Pay(newId(random), customer, merchant, amount, fee, CONTENDED, null, processor, List.of());
+                                new Views.Split(merchant, amount, fee)),
+                        flags)
+                : new Pay(newId(random), customer, merchant, amount, fee, CONTENDED, null, processor, List.of(), flags);
+    }
+
+    private CompletableFuture<?> sell() {
+        return sell(sale());
+    }
+
+    /** Facts wait for the payment, and may take more than it brings. */
+    private CompletableFuture<?> sellLate() {
+        Pay sale = sale();
+        return together(3, () -> caller.ask(new Notify(newId(random), null, sale.key(), random.nextBoolean()
+                ? Fact.ofRefund("succeeded", "whole", sale.amount())
+                : races.fact(sale.amount())))).thenCompose(_ -> sell(sale));
+    }
+
+    private CompletableFuture<?> sell(Pay sale) {
         return ifMade(sale, id -> {
             sales.add(sale);
             ids.add(id);
-            return caller.ask(byCard && random.nextInt(4) != 0
+            return caller.ask(sale.processor() != null && random.nextInt(4) != 0
                     ? new Notify(newId(random), id, null, Fact.SUCCEEDED)
                     : new Operation.ReadPayment(id));
         });
@@ -144,7 +162,8 @@ public final class PayoutTermsStory {
 
     private CompletableFuture<?> capture() {
         return ifMade(new PlaceHold(newId(random), people.shopper(random), merchant, 900, CONTENDED, 86_400),
-                hold -> caller.ask(new Capture(newId(random), hold, random.nextLong(100, 901), 9)));
+                hold -> caller.ask(new Capture(newId(random), hold, random.nextLong(100, 901), 9, List.of(),
+                        new Views.Flags(random.nextBoolean(), random.nextBoolean()))));
     }
 
     private CompletableFuture<?> deduct(int sale) {

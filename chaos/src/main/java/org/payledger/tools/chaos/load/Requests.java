@@ -142,6 +142,7 @@ record Requests(WebhookSigner signer, StripeWebhooks stripe) {
                 if (pay.note() != null) body.putObject("metadata").put("note", pay.note());
                 if (pay.reference() != null) body.put("reference", pay.reference());
                 if (pay.splits().isEmpty()) body.put("merchant", pay.merchant());
+                flags(body, pay.flags());
                 yield shares(payer(body, pay.customer(), pay.processor()), pay.amount(), pay.fee(), pay.splits())
                         .put("currency", pay.currency());
             }
@@ -160,12 +161,19 @@ record Requests(WebhookSigner signer, StripeWebhooks stripe) {
             case PlaceHold hold -> payer(body, hold.customer(), hold.processor()).put("merchant", hold.merchant())
                     .put("amount", hold.amount()).put("currency", hold.currency())
                     .put("expires_in", hold.expiresInSeconds());
-            case Capture capture -> shares(body, capture.amount(), capture.fee(), capture.splits());
+            case Capture capture ->
+                shares(flags(body, capture.flags()), capture.amount(), capture.fee(), capture.splits());
             case VoidHold _ -> body;
             case Operation.SetTerms set -> body.put("reference", set.key()).putPOJO("terms", set.terms());
             case Operation.SetStatus set ->
                 body.put("status", set.blocked() ? "debits_blocked" : "active").put("reference", set.key());
         };
+    }
+
+    private static ObjectNode flags(ObjectNode body, Views.Flags flags) {
+        if (flags.keepFee()) body.put("keep_fee", true);
+        if (flags.confirmed()) body.put("confirmed", true);
+        return body;
     }
 
     static ObjectNode notification(Notify notify) {

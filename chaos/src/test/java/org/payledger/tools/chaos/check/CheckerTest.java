@@ -439,7 +439,7 @@ class CheckerTest {
                         refunded ? List.of(new Views.Part("re", 100, "succeeded", presumed, null)) : List.of(),
                         List.of(),
                         entries(refunded ? "ann -500, shop 450, fees:USD 50" : "ann -600, shop 540, fees:USD 60"), null,
-                        null));
+                        null, false, false));
     }
 
     static void holds(Story story) {

@@ -6,7 +6,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The part of a hold to pay. The rest is released. */
 public record Capture(long amount, long fee, Map<String, String> metadata, @Nullable List<Split> splits,
-        @Nullable String reference) {
+        @Nullable String reference, @Nullable Boolean keepFee, @Nullable Boolean confirmed) {
+    public Capture(long amount, long fee, Map<String, String> metadata, @Nullable List<Split> splits,
+            @Nullable String reference) {
+        this(amount, fee, metadata, splits, reference, null, null);
+    }
+
     public Capture(long amount, long fee, Map<String, String> metadata) {
         this(amount, fee, metadata, null, null);
     }
@@ -21,6 +26,16 @@ public record Capture(long amount, long fee, Map<String, String> metadata, @Null
     }
 
     public Capture withReference(String text) {
-        return new Capture(amount, fee, metadata, splits, text);
+        return new Capture(amount, fee, metadata, splits, text, keepFee, confirmed);
+    }
+
+    /** See {@link NewPayment#keepingFee}. */
+    public Capture keepingFee() {
+        return new Capture(amount, fee, metadata, splits, reference, true, confirmed);
+    }
+
+    /** See {@link NewPayment#asConfirmed}. */
+    public Capture asConfirmed() {
+        return new Capture(amount, fee, metadata, splits, reference, keepFee, true);
     }
 }

@@ -12,7 +12,13 @@ import org.jspecify.annotations.Nullable;
  */
 public record NewPayment(@Nullable String customer, @Nullable String merchant, long amount, long fee, String currency,
         Map<String, String> metadata, @Nullable String processor, @Nullable List<Split> splits,
-        @Nullable String reference) {
+        @Nullable String reference, @Nullable Boolean keepFee, @Nullable Boolean confirmed) {
+    public NewPayment(@Nullable String customer, @Nullable String merchant, long amount, long fee, String currency,
+            Map<String, String> metadata, @Nullable String processor, @Nullable List<Split> splits,
+            @Nullable String reference) {
+        this(customer, merchant, amount, fee, currency, metadata, processor, splits, reference, null, null);
+    }
+
     public NewPayment(String customer, String merchant, long amount, long fee, String currency,
             Map<String, String> metadata) {
         this(customer, merchant, amount, fee, currency, metadata, null, null, null);
@@ -39,14 +45,29 @@ public record NewPayment(@Nullable String customer, @Nullable String merchant, l
 
     /** A card payment is listed under its customer, whose balance does not move. */
     public NewPayment withCustomer(String id) {
-        return new NewPayment(id, merchant, amount, fee, currency, metadata, processor, splits, reference);
+        return new NewPayment(id, merchant, amount, fee, currency, metadata, processor, splits, reference, keepFee,
+                confirmed);
     }
 
     public NewPayment withMetadata(Map<String, String> fields) {
-        return new NewPayment(customer, merchant, amount, fee, currency, fields, processor, splits, reference);
+        return new NewPayment(customer, merchant, amount, fee, currency, fields, processor, splits, reference, keepFee,
+                confirmed);
     }
 
     public NewPayment withReference(String text) {
-        return new NewPayment(customer, merchant, amount, fee, currency, metadata, processor, splits, text);
+        return new NewPayment(customer, merchant, amount, fee, currency, metadata, processor, splits, text, keepFee,
+                confirmed);
+    }
+
+    /** Refunds and disputes then return no fee. */
+    public NewPayment keepingFee() {
+        return new NewPayment(customer, merchant, amount, fee, currency, metadata, processor, splits, reference, true,
+                confirmed);
+    }
+
+    /** A wallet payment then succeeds at once, and waits for no notification. */
+    public NewPayment asConfirmed() {
+        return new NewPayment(customer, merchant, amount, fee, currency, metadata, processor, splits, reference,
+                keepFee, true);
     }
 }

@@ -14,13 +14,15 @@ import org.jspecify.annotations.Nullable;
  * @param processorAccount the connected account that made that charge
  * @param amountCaptured what that charge has collected, if the processor has said
  * @param entries its current net for each account
+ * @param keepFee like {@code confirmed}, true if the payment was made with it, and otherwise null
  */
 public record Payment(String id, Status status, @Nullable String customer, @Nullable String merchant, long amount,
         long fee,
         String currency, Map<String, String> metadata, Instant created, long amountRefunded, long amountDisputed,
         @Nullable String charge, @Nullable String processorAccount, @Nullable Long amountCaptured,
         List<Adjustment> refunds, List<Adjustment> disputes, List<Net> entries, @Nullable String processor,
-        @Nullable List<Split> splits, @Nullable String reference) {
+        @Nullable List<Split> splits, @Nullable String reference, @Nullable Boolean keepFee,
+        @Nullable Boolean confirmed) {
     /** A status only moves to the right, unless a charge that had succeeded bounces. */
     public enum Status {
         PENDING, FAILED, SUCCEEDED

@@ -13,11 +13,13 @@ import tools.jackson.databind.JsonNode;
  * @param pending by how much it changes each account's pending money, if it does
  * @param account the answer that an account's creation or update got
  * @param actor the id of the API key whose attempt was executed. The answer to a write has none
+ * @param keepFee like {@code confirmed}, true for a payment that was made with it, and otherwise null
  */
 public record Transaction(String id, String type, Instant time, List<Entry> entries, Map<String, String> metadata,
         @Nullable String payment, @Nullable Fact fact, @Nullable String hold, @Nullable String reverses,
         @Nullable String reversedBy, @Nullable String reference, @Nullable String processor,
-        @Nullable List<Entry> pending, @Nullable JsonNode account, @Nullable String actor) {
+        @Nullable List<Entry> pending, @Nullable JsonNode account, @Nullable String actor,
+        @Nullable Boolean keepFee, @Nullable Boolean confirmed) {
     /**
      * What the processor said.
      *

@@ -46,7 +46,7 @@ public record OldRecordsWalk(Gateway gateway, int shard, FailedCharges charges) 
                 if (rows.size() + more.size() > Command.IndexOldRecords.MOST) break;
                 rows.addAll(more);
                 if (next.cause() instanceof Cause.Refund request) refunded.add(next.resolve(request.payment()));
-                if (next.cause() instanceof Cause.Reported(Cause.Earlier payment, Notice.Refund refund, _)
+                if (next.cause() instanceof Cause.Reported(Cause.Earlier payment, Notice.Refund refund, _, _)
                         && (refund.charge().amount() == 0 || refund.charge().captured() < refund.charge().amount())
                         && !refund.charge().hasOwnFormat())
                     refunded.add(next.resolve(payment));
@@ -65,7 +65,7 @@ public record OldRecordsWalk(Gateway gateway, int shard, FailedCharges charges) 
         if (old.cause() instanceof Cause.HoldEnd && reference != null)
             return List.of(new Row(SearchBy.REFERENCE, reference, old.time(), old.position()));
         // A notice that had waited has the time of its payment.
-        if (old.cause() instanceof Cause.Reported(Cause.Earlier payment, Notice notice, _) && payment.micros() == 0
+        if (old.cause() instanceof Cause.Reported(Cause.Earlier payment, Notice notice, _, _) && payment.micros() == 0
                 && (notice instanceof Notice.Processing || notice instanceof Notice.Failed)) {
             return Stream.ofNullable(Notice.chargeOf(notice)).filter(charge -> !charge.id().isEmpty())
                     .map(charge -> new Row(SearchBy.CHARGE, charge.id(), old.time(),

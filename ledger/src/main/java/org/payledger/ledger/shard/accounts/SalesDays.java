@@ -114,6 +114,11 @@ public final class SalesDays {
                 correct(account, paid, change.amount());
             }
         }
+        // A share below zero counts as zero.
+        List<Leg> belowZero = recorded.cause().belowZero();
+        if (payment != null && belowZero != null)
+            belowZero
+                    .forEach(leg -> correct(book.get(leg.account()), recorded.time() - payment.micros(), leg.amount()));
     }
 
     private void correct(Account merchant, long time, long amount) {

@@ -164,7 +164,7 @@ public final class Turnovers {
             addTo(pairOf(kind, entry.currency(), sums), entry.amount());
         }
         book.forget();
-        if (charges != null && recorded.cause() instanceof Cause.Reported(Cause.Earlier payment, Notice notice, _)
+        if (charges != null && recorded.cause() instanceof Cause.Reported(Cause.Earlier payment, Notice notice, _, _)
                 && notice.collects()) {
             Charge charge = Notice.chargeOf(notice);
             if (charge == null || charge.id().isEmpty()) return;

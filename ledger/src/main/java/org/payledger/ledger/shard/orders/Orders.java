@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Exact;
 import org.payledger.ledger.model.AccountDefinition;
@@ -12,6 +13,7 @@ import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Accounts;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.IfShort;
+import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Leg;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Order;
@@ -62,7 +64,7 @@ public final class Orders {
     private byte[] funding = {};
 
     public Orders(Header header, AccountBook book, Journal journal, Postings postings, Holds holds, Payments payments,
-            OwnedSlots ownedSlots, Recovery recovery, ResendingGate resending) {
+            OwnedSlots ownedSlots, Recovery recovery, ResendingGate resending, Predicate<KeyHash> deductionWaits) {
         this.resending = resending;
         this.ownedSlots = ownedSlots;
         this.recovery = recovery;
@@ -72,7 +74,7 @@ public final class Orders {
         this.postings = postings;
         this.holds = holds;
         this.payments = payments;
-        sales = new Sales(journal, postings, holds, payments);
+        sales = new Sales(journal, postings, holds, payments, deductionWaits);
     }
 
     /** @param disputed whether a dispute waits, so that a payment must also be able to post to {@code disputes:} */
@@ -95,12 +97,13 @@ public final class Orders {
         Rank rank = new Rank(claimTime, command.keyLow);
         return switch (other) {
             case Order.Payment _ -> throw new IllegalStateException("a payment is read in place");
-            case Order.Sale order -> sales.sell(order, disputed, evidence);
+            case Order.Sale order -> sales.sell(order, command.key(), disputed, evidence);
             case Order.Transfer order -> transfer(order, rank, evidence);
             case Order.Legs order -> post(_ -> new Cause.Legs(order.metadata()), order.legs(), null, rank, evidence);
             case Order.Hold order ->
                 order.processor() == null ? hold(order, evidence) : sales.authorize(order, evidence);
-            case Order.Capture order -> holds.whileOpen(order.hold(), hold -> capture(hold, order, disputed, evidence));
+            case Order.Capture order ->
+                holds.whileOpen(order.hold(), hold -> capture(hold, order, command.key(), disputed, evidence));
             case Order.Release order -> holds.whileOpen(order.hold(),
                     hold -> new Reply.Posted(holds.release(hold, false), false));
             case Order.Refund order -> payments.refund(order, command.key(), claimTime, evidence);
@@ -240,7 +243,7 @@ public final class Orders {
         return obstacle != null ? obstacle : new Reply.Posted(holds.place(order), false);
     }
 
-    private Reply capture(Recorded hold, Order.Capture order, boolean disputed, List<Evidence> evidence) {
+    private Reply capture(Recorded hold, Order.Capture order, KeyHash key, boolean disputed, List<Evidence> evidence) {
         Cause.Hold terms = (Cause.Hold) hold.cause();
         if (holds.isInDoubt(hold)) return new Reply.Leapt();
         if (hold.position() <= holds.stops.lastOfHiddenAge()) return new Reply.ClocksUnchecked();
@@ -248,8 +251,8 @@ public final class Orders {
         Reply blocked = terms.processor() == null ? postings.unblocked(book.get(terms.customer()), evidence) : null;
         if (blocked != null) return blocked;
         boolean hasReference = terms.metadata().reference() != null || order.metadata().reference() != null;
-        if (terms.processor() != null || order.splits() != null || hasReference)
-            return sales.capture(hold, order, disputed, evidence);
+        if (terms.processor() != null || order.splits() != null || hasReference || order.flags() != null)
+            return sales.capture(hold, order, key, disputed, evidence);
         Reply obstacle = pay(PaymentOrder.of(new Order.Payment(terms.customer(), terms.merchant(), order.amount(),
                 order.fee(), terms.currency(), order.metadata())), hold, disputed, evidence);
         if (obstacle != null) return obstacle;

@@ -3,10 +3,12 @@ package org.payledger.ledger.shard.orders;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Accounts;
 import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Leg;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Notice;
@@ -14,24 +16,29 @@ import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.PaymentTotals;
 import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.Sequel;
 import org.payledger.ledger.model.Split;
 import org.payledger.ledger.protocol.Evidence;
 import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.shard.accounts.Debit;
 import org.payledger.ledger.shard.accounts.Holds;
 import org.payledger.ledger.shard.accounts.Posting;
 import org.payledger.ledger.shard.accounts.Postings;
 import org.payledger.ledger.shard.journal.Journal;
 import org.payledger.ledger.shard.payments.Payments;
 
-/** Makes the payments that have a processor, splits or a reference. Those from a customer to one merchant take a shorter path. */
+/** Makes the payments that have a processor, splits, a reference or flags. Those from a customer to one merchant take a shorter path. */
 final class Sales {
     private final Journal journal;
     private final Postings postings;
     private final Holds holds;
     private final Payments payments;
+    private final Predicate<KeyHash> deductionWaits;
 
-    Sales(Journal journal, Postings postings, Holds holds, Payments payments) {
+    /** @param deductionWaits whether a refund or a dispute waits for a key's payment */
+    Sales(Journal journal, Postings postings, Holds holds, Payments payments, Predicate<KeyHash> deductionWaits) {
+        this.deductionWaits = deductionWaits;
         this.journal = journal;
         this.postings = postings;
         this.holds = holds;
@@ -39,13 +46,12 @@ final class Sales {
     }
 
     /** @param disputed whether a dispute waits, so that the payment must also be able to post to {@code disputes:} */
-    Reply sell(Order.Sale order, boolean disputed, List<Evidence> evidence) {
+    Reply sell(Order.Sale order, KeyHash key, boolean disputed, List<Evidence> evidence) {
         PaymentTerms terms = PaymentTerms.of(order);
         Reply obstacle = unusable(terms, disputed, evidence);
-        if (obstacle == null && terms.processor() == null) {
-            obstacle = postings.unfunded(postings.begin().add(terms.payer(), terms.currency(), -terms.amount()),
-                    Postings.VOLUNTARY, evidence);
-        }
+        if (obstacle == null)
+            obstacle = unfunded(terms, terms.processor() == null, terms.keepsFee() && deductionWaits.test(key),
+                    evidence);
         return obstacle != null ? obstacle : new Reply.Posted(post(terms, order.metadata(), null, null), false);
     }
 
@@ -56,14 +62,17 @@ final class Sales {
         return obstacle != null ? obstacle : new Reply.Posted(holds.place(order), false);
     }
 
-    Reply capture(Recorded hold, Order.Capture order, boolean disputed, List<Evidence> evidence) {
+    Reply capture(Recorded hold, Order.Capture order, KeyHash key, boolean disputed, List<Evidence> evidence) {
         Cause.Hold held = (Cause.Hold) hold.cause();
         PaymentTerms terms = new PaymentTerms(held.processor(), orNull(held.customer()),
                 Objects.requireNonNullElse(order.splits(),
                         List.of(new Split(held.merchant(), order.amount(), order.fee()))),
-                order.splits() != null, held.currency());
-        Reply obstacle = unusable(terms, disputed || holds.notices.of(hold).stream().anyMatch(Notice::isDispute),
-                evidence);
+                order.splits() != null, held.currency(), order.flags());
+        List<Notice> waiting = holds.notices.of(hold);
+        Reply obstacle = unusable(terms, disputed || waiting.stream().anyMatch(Notice::isDispute), evidence);
+        if (obstacle == null && terms.keepsFee()
+                && (waiting.stream().anyMatch(Notice::isRefundOrDispute) || deductionWaits.test(key)))
+            obstacle = unfunded(terms, false, true, evidence);
         if (obstacle != null) return obstacle;
         boolean inherits = held.processor() != null || held.metadata().reference() != null;
         Recorded payment = post(terms, inherits ? order.metadata().orElse(held.metadata()) : order.metadata(), hold,
@@ -73,7 +82,24 @@ final class Sales {
         return new Reply.Posted(payment, false);
     }
 
+    /**
+     * The notices that wait for a payment are applied in the same command, which can fetch nothing more. If it keeps its fee they
+     * may take that much more than it brings, so each merchant must first have the fee here, or borrow it.
+     */
+    private @Nullable Reply unfunded(PaymentTerms terms, boolean byPayer, boolean byMerchants,
+            List<Evidence> evidence) {
+        Posting debits = postings.begin();
+        if (byPayer) debits.add(terms.payer(), terms.currency(), -terms.amount());
+        if (byMerchants) terms.splits().forEach(split -> debits.add(split.merchant(), terms.currency(), -split.fee()));
+        return postings.unfunded(debits,
+                account -> account.kind == AccountKind.MERCHANT ? Debit.FORCED : Debit.VOLUNTARY,
+                evidence);
+    }
+
     private @Nullable Reply unusable(PaymentTerms terms, boolean disputed, List<Evidence> evidence) {
+        // Only its processor confirms a card payment.
+        if (terms.isConfirmed() && terms.processor() != null)
+            return Reply.Refused.of(Refusal.Reason.WRONG_ACCOUNT_KIND, terms.payer());
         String currency = terms.currency();
         Posting accounts = postings.begin();
         List<AccountKind> kinds = new ArrayList<>();
@@ -95,8 +121,12 @@ final class Sales {
         List<Leg> legs = new ArrayList<>(terms.legs(terms.shares(PaymentTotals.NONE)));
         if (terms.processor() != null && terms.customer() != null)
             legs.add(new Leg(terms.customer(), terms.currency(), 0));
-        return postings.post(new Cause.Payment(metadata, hold == null ? null : journal.earlier(hold), terms.processor(),
-                terms.itemized() ? terms.splits().stream().map(Split::fee).toList() : null, asked), legs);
+        Recorded payment = postings.post(new Cause.Payment(metadata, hold == null ? null : journal.earlier(hold),
+                terms.processor(),
+                terms.itemized() ? terms.splits().stream().map(Split::fee).toList() : null, asked, terms.flags()),
+                legs);
+        if (terms.isConfirmed()) payments.confirm(payment.position());
+        return payment;
     }
 
     private static @Nullable String orNull(String customer) {

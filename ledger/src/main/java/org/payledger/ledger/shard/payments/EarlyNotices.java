@@ -125,6 +125,12 @@ public final class EarlyNotices {
         return header.follows(RuleVersion.V0_4) && parked.open(key) != null;
     }
 
+    /** Whether a refund or a dispute is among what {@link #around} is about to apply. */
+    public boolean hasRefundOrDispute(KeyHash key) {
+        Queue queue = header.parkedKeys > 0 ? parked.get(key) : null;
+        return queue != null && parked.hasRefundOrDispute(key, queue);
+    }
+
     /** Whether any notice could be waiting for an order. */
     public boolean mayAwait(KeyedCommand command) {
         return header.parkedKeys > 0 || !command.early.isEmpty();

@@ -128,6 +128,11 @@ public final class ParkedNotices {
     }
 
     /** Some notices from a number on. They are read singly, as a scan would pass over every deleted row after them. */
+    boolean hasRefundOrDispute(KeyHash key, Queue queue) {
+        return queue.disputed
+                || IntStream.range(queue.first, queue.next).anyMatch(number -> notice(key, number).isRefundOrDispute());
+    }
+
     ParkedPage page(KeyHash key, Queue queue, int from) {
         List<Integer> numbers = IntStream.range(from, Math.min(queue.next, from + PAGE)).boxed().toList();
         List<Long> times = numbers.stream().map(number -> arrival(key, queue, number)).toList();

@@ -70,7 +70,7 @@ public final class Payments {
 
     @FunctionalInterface
     private interface CauseMaker {
-        Cause make(Cause.Earlier payment, @Nullable List<Leg> pending);
+        Cause make(Cause.Earlier payment, @Nullable List<Leg> pending, @Nullable List<Leg> belowZero);
     }
 
     /** A payment as it is stored, with the end of its timeline. */
@@ -176,9 +176,9 @@ public final class Payments {
         }
         Binding after = new Binding(next, payment.terms);
         Reply reply = advance(payment, draft, after, early == null ? Baseline.BEFORE : early, Postings.FORCED,
-                (earlier, pending) -> notice instanceof Notice.Plain plain
-                        ? new Cause.Notification(earlier, plain.fact().plain(), pending)
-                        : new Cause.Reported(earlier, draft.recorded(notice), pending),
+                (earlier, pending, belowZero) -> notice instanceof Notice.Plain plain
+                        ? new Cause.Notification(earlier, plain.fact().plain(), pending, belowZero)
+                        : new Cause.Reported(earlier, draft.recorded(notice), pending, belowZero),
                 evidence);
         if (!(reply instanceof Reply.Posted || reply instanceof Reply.Ok)) return reply;
         // Its sender has not been told the payment's id, and the key will expire.
@@ -286,8 +286,9 @@ public final class Payments {
             return makesNoDebt ? Debit.REFUND : Debit.FORCED;
         };
         Reply reply = advance(payment, draft, after, Baseline.BEFORE, debits.compose(Account::id),
-                (earlier, pending) -> new Cause.Refund(earlier, id, order.amount(), order.metadata(), pending,
-                        order.asFirstSent().ifShort(), order.merchant()),
+                (earlier, pending, belowZero) -> new Cause.Refund(earlier, id, order.amount(), order.metadata(),
+                        pending,
+                        order.asFirstSent().ifShort(), order.merchant(), belowZero),
                 evidence);
         if (mayOwe || (terms.splits().size() == 1 && !version7)) return reply;
         return postings.turns.tried(new Rank(claimTime, key.digest().low()),
@@ -354,8 +355,8 @@ public final class Payments {
                 case Cause.Notification notification -> named.add(notification.fact());
                 case Cause.Refund refund ->
                     named.add(new Fact(Fact.Type.REFUND_SUCCEEDED, refund.refund(), refund.amount()));
-                case Cause.Reported(_, Notice.Refund refund, _) -> named.add(refund.fact());
-                case Cause.Reported(_, Notice.Dispute dispute, _) -> named.add(dispute.fact());
+                case Cause.Reported(_, Notice.Refund refund, _, _) -> named.add(refund.fact());
+                case Cause.Reported(_, Notice.Dispute dispute, _, _) -> named.add(dispute.fact());
                 default -> {
                 }
             }
@@ -405,7 +406,7 @@ public final class Payments {
     }
 
     /** Most payments only ever get this one fact, which moves no money and needs no totals. */
-    private Reply confirm(long position) {
+    public Reply confirm(long position) {
         journal.confirm(position);
         overdue.heardOf(position);
         return Reply.OK;
@@ -438,8 +439,10 @@ public final class Payments {
                         payment.terms.pending(posted));
         Reply obstacle = postings.obstacle(legs, pending, debits, evidence);
         if (obstacle != null) return obstacle;
+        List<Leg> belowZero = Leg.difference(payment.terms.belowZero(after.totals()), payment.terms.belowZero(posted));
         Recorded recorded = draft.visible || !legs.isEmpty() || before.status() != after.status()
-                ? postings.post(cause.make(journal.earlier(payment.recorded), pending.isEmpty() ? null : pending), legs)
+                ? postings.post(cause.make(journal.earlier(payment.recorded), pending.isEmpty() ? null : pending,
+                        belowZero.isEmpty() ? null : belowZero), legs)
                 : null;
         if (header.follows(RuleVersion.V0_6)) draft.notePayouts(payment.state, payment.terms.currency());
         draft.save();

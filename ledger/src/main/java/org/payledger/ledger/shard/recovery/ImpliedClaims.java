@@ -183,7 +183,7 @@ public final class ImpliedClaims {
                         ? paid.order(payment.metadata())
                         : new Order.Capture(recorded.resolve(payment.hold()), paid.amount(), paid.fee(),
                                 Objects.requireNonNullElse(payment.asked(), payment.metadata()),
-                                paid.itemized() ? paid.splits() : null);
+                                paid.itemized() ? paid.splits() : null, paid.flags());
             }
             case Cause.Transfer(var metadata, IfShort ifShort, Long upTo) ->
                 new Order.Transfer(entries.getFirst().account(),
@@ -195,7 +195,7 @@ public final class ImpliedClaims {
             case Cause.Hold hold -> new Order.Hold(hold.customer(), hold.merchant(), hold.amount(), hold.currency(),
                     (hold.expires() - recorded.time()) / 1_000_000, hold.metadata(), hold.processor());
             case Cause.HoldEnd end -> new Order.Release(recorded.resolve(end.hold()));
-            case Cause.Refund(var payment, String id, long amount, var metadata, _, IfShort ifShort, String merchant) ->
+            case Cause.Refund(var payment, String id, long amount, var metadata, _, IfShort ifShort, String merchant, _) ->
                 new Order.Refund(
                         recorded.resolve(payment), id.startsWith(Payments.madeUpPrefix(key)) ? "" : id, amount,
                         metadata, ifShort, merchant);
