@@ -47,6 +47,11 @@ A share below zero counts as no sales, which the entries of one record do not sh
 bound, so the record carries the change as `belowZero`. `reconcile` would have called every confirmed wallet payment missing in the report, and now
 leaves them out.
 
+## Month end
+
+A statement's `owed` is a past balance of `owed:`, which is read only if the account has ever borrowed. Pending fees ride on the janitor's sums of the
+journal. Summing old history again for them would read the archive, so each shard notes what its fee accounts held at the upgrade, and earlier times get null.
+
 ## How it is checked
 
 `PayoutTermsTest` has each rule, and `PayableOverDaysTest` works `payable` out afresh after each step of months. The simulations and the fault test tell

@@ -270,6 +270,7 @@ class StatementPage(Page[StatementLine]):
 
     opening_balance: int
     closing_balance: int
+    owed: int
     as_of: str
 
 
@@ -282,6 +283,8 @@ class TrialBalanceRow(TypedDict):
     debits: int
     credits: int
     closing: int
+    # Only for fees: the part of `closing` that processors had yet to confirm, if that is known.
+    pending: NotRequired[int | None]
 
 
 class TrialBalance(TypedDict):

@@ -252,6 +252,8 @@ export interface StatementLine extends Pick<Transaction, 'type' | 'time' | 'paym
 export interface StatementPage extends Page<StatementLine> {
   opening_balance: bigint;
   closing_balance: bigint;
+  /** Its debt at the end, which a node of release 0.7.0 does not give. */
+  owed?: bigint;
   as_of: string;
 }
 
@@ -261,6 +263,8 @@ export interface TrialBalanceRow extends Pick<PastAccount, 'kind' | 'currency'> 
   debits: bigint;
   credits: bigint;
   closing: bigint;
+  /** Only for fees: the part of `closing` that processors had yet to confirm, if that is known. */
+  pending?: bigint | null;
 }
 
 export interface TrialBalance {

@@ -43,6 +43,10 @@ function withSums<T>(body: unknown, ...fields: string[]): T | undefined {
   return sums.some(([, sum]) => sum === undefined) ? undefined : { ...body, ...Object.fromEntries(sums) };
 }
 
+function ifGiven(body: unknown, field: string): string[] {
+  return isObject(body) && typeof body[field] === 'number' ? [field] : [];
+}
+
 export function readPayable(body: JsonObject): Payable | undefined {
   return withSums(body, 'available', 'delayed', 'reserved', 'payable');
 }
@@ -53,12 +57,14 @@ export function readPage<P>(body: JsonObject): P | undefined {
 }
 
 export function readStatementPage(body: JsonObject): StatementPage | undefined {
-  return withSums(readPage(body), 'opening_balance', 'closing_balance');
+  return withSums(readPage(body), 'opening_balance', 'closing_balance', ...ifGiven(body, 'owed'));
 }
 
 export function readTrialBalance(body: JsonObject): TrialBalance | undefined {
   if (!Array.isArray(body.data)) return undefined;
-  const data = body.data.map((row) => withSums(row, 'opening', 'debits', 'credits', 'closing'));
+  const data = body.data.map((row) =>
+    withSums(row, 'opening', 'debits', 'credits', 'closing', ...ifGiven(row, 'pending')),
+  );
   return data.includes(undefined) ? undefined : ({ ...body, data } as TrialBalance);
 }
 

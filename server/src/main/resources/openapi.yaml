@@ -179,6 +179,8 @@ paths:
                   opening_balance_text: {$ref: '#/components/schemas/IntegerText'}
                   closing_balance: {$ref: '#/components/schemas/Sum'}
                   closing_balance_text: {$ref: '#/components/schemas/IntegerText'}
+                  owed: {$ref: '#/components/schemas/Sum', description: The account's debt at the end of the range.}
+                  owed_text: {$ref: '#/components/schemas/IntegerText'}
                   as_of: {$ref: '#/components/schemas/Time'}
         default: {$ref: '#/components/responses/Problem'}
 
@@ -724,6 +726,8 @@ paths:
                         credits_text: {$ref: '#/components/schemas/IntegerText'}
                         closing: {$ref: '#/components/schemas/Sum'}
                         closing_text: {$ref: '#/components/schemas/IntegerText'}
+                        pending: {type: [integer, 'null'], format: int64, description: 'Only in a row of `fees`: the part of `closing` that processors had yet to confirm. It may be null for a time before the cluster was finalized at 0.8.0.'}
+                        pending_text: {$ref: '#/components/schemas/IntegerText'}
         default: {$ref: '#/components/responses/Problem'}
   /v1/snapshots:
     post:

@@ -28,6 +28,7 @@ async function statement({ id, currency }, { from, to, order = 'desc' }) {
   return [
     muted(['Opens at ', money(first.opening_balance, currency), ' and closes at ',
       money(first.closing_balance, currency), ', as of ', time(first.as_of), '.',
+      first.owed > 0 && [' It owed ', money(first.owed, currency), ' then.'],
       left && ' It is as you left it. Choose Show for any later entries.']),
     el('div', { onclick },
       await pagedTable(['Time (UTC)', 'Type', 'Id', '>Amount', '>Balance'], first, read, toRow, 'No entries.'))];

@@ -8,7 +8,8 @@ const SUMS = ['opening', 'debits', 'credits', 'closing'];
 
 function currencyCard([currency, rows]) {
   const total = name => rows.reduce((sum, row) => sum + BigInt(row[name]), 0n);
-  return card(currency, null, table(['Kind', '>Opening', '>Debits', '>Credits', '>Closing'], [
+  const pending = rows.find(row => row.kind === 'fees')?.pending;
+  return card(currency, pending > 0 && muted(['Of the fees, ', money(pending, currency), ' was pending.']), table(['Kind', '>Opening', '>Debits', '>Credits', '>Closing'], [
     ...rows.map(row => [words(row.kind), ...SUMS.map(name => money(row[name], currency))]),
     [el('strong', {}, 'Total'), ...SUMS.map(name => money(total(name), currency))]]));
 }

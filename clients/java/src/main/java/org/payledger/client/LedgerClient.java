@@ -68,7 +68,8 @@ public final class LedgerClient {
     private static final int BALANCE_PARTITIONS = 8;
     private static final int API_KEY_BYTES = 24;
 
-    private record Range(BigInteger openingBalance, BigInteger closingBalance, Instant asOf) {}
+    private record Range(BigInteger openingBalance, BigInteger closingBalance, Instant asOf,
+            @Nullable BigInteger owed) {}
 
     /** A look-up that is on its way. */
     private record Question<T>(Call<Optional<T>> call) {
@@ -206,7 +207,8 @@ public final class LedgerClient {
         Range range = as(Range.class).apply(first);
         return new Statement(range.openingBalance(), range.closingBalance(), range.asOf(),
                 new Pages<>(cursor -> lines.page(cursor == null ? first : readPage(query, cursor, lines)),
-                        transport::executeBlocking));
+                        transport::executeBlocking),
+                range.owed());
     }
 
     public Optional<Payment> payment(String id) {

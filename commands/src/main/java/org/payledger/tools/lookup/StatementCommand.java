@@ -60,6 +60,8 @@ public final class StatementCommand extends ListCommand {
                 Money.format(line.amount(), currency), Money.format(balance, currency))));
         table.add(newestFirst ? opening : closing);
         table.flush();
+        BigInteger owed = statement.owed();
+        if (owed != null && owed.signum() > 0) output.out().println("owed at the end: " + Money.format(owed, currency));
     }
 
     private void printCsv(Statement statement, String currency) {
@@ -82,13 +84,15 @@ public final class StatementCommand extends ListCommand {
     /** A statement that the limit cuts short ends where its rows do, so that it adds up and the next can start there. */
     private Statement limited(Statement whole, Rows<Statement.Line> taken) {
         if (taken.cut() == null)
-            return new Statement(whole.openingBalance(), whole.closingBalance(), whole.asOf(), taken.rows());
+            return new Statement(whole.openingBalance(), whole.closingBalance(), whole.asOf(), taken.rows(),
+                    whole.owed());
         BigInteger moved = BigInteger.ZERO;
         for (Statement.Line line : taken.rows())
             moved = moved.add(BigInteger.valueOf(line.amount()));
         return newestFirst
                 ? new Statement(whole.closingBalance().subtract(moved), whole.closingBalance(), whole.asOf(),
-                        taken.rows())
-                : new Statement(whole.openingBalance(), whole.openingBalance().add(moved), taken.cut(), taken.rows());
+                        taken.rows(), whole.owed())
+                : new Statement(whole.openingBalance(), whole.openingBalance().add(moved), taken.cut(), taken.rows(),
+                        null);
     }
 }

@@ -32,10 +32,10 @@ public final class TrialBalanceCommand implements Runnable {
     @Override
     public void run() {
         List<TrialBalance.Row> rows = cluster.client().trialBalance(from, to).data();
-        output.table(List.of("kind", "opening", "debits", "credits", "closing"), rows.stream()
+        output.table(List.of("kind", "opening", "debits", "credits", "closing", "pending"), rows.stream()
                 .map(row -> Stream.concat(Stream.of(row.kind()),
-                        Stream.of(row.opening(), row.debits(), row.credits(), row.closing())
-                                .map(sum -> Money.format(sum, row.currency())))
+                        Stream.of(row.opening(), row.debits(), row.credits(), row.closing(), row.pending())
+                                .map(sum -> sum == null ? "" : Money.format(sum, row.currency())))
                         .toList())
                 .toList(), rows);
     }

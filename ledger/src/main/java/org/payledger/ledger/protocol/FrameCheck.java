@@ -165,6 +165,7 @@ public final class FrameCheck {
         require(turnover.position() > 0, "a position");
         time(turnover.time());
         turnover.rows().forEach(row -> List.of(row.debits(), row.credits()).forEach(FrameCheck::sum));
+        if (turnover.pendingFees() != null) turnover.pendingFees().forEach(fees -> amount(fees.net()));
     }
 
     private static void evidence(List<Evidence> evidence) {

@@ -102,7 +102,7 @@ final class Components {
         recount = new Recount(rows, header);
         book = new AccountBook(store, header, ownedSlots);
         oldRecords = new OldRecords(store, journal);
-        turnovers = new Turnovers(store, journal, book);
+        turnovers = new Turnovers(store, header, journal, book);
         jumps = new ClockJumps(header, number < genesis.shards());
         cases = new Cases(number, genesis, store, rules, header);
         holds = new Holds(store, header, book, journal, jumps, cases);

@@ -104,8 +104,10 @@ public final class Shard {
         boolean hadVersion7 = state.header.follows(RuleVersion.V0_7);
         if (version.atLeast(RuleVersion.V0_7) && !hadVersion7) state.oldRecords.noteUpgrade();
         if (version.atLeast(RuleVersion.V0_8) && !state.header.follows(RuleVersion.V0_8)
-                && state.journal.lastPosition() > 0)
+                && state.journal.lastPosition() > 0) {
             state.postings.sales.noteUpgrade();
+            state.turnovers.notePendingFees();
+        }
         state.header.enter(version);
         if (reachesVersion6) state.turnovers.noteUpgrade();
         state.lost.milestones.beginEntry(leaderClockMicros, stopwatch);

@@ -169,6 +169,7 @@ final class AccountRoutes {
                             (out, row) -> Documents.statementRow(out, ids, row, id));
                     Sum.OPENING_BALANCE.write(json, statement.opening());
                     Sum.CLOSING_BALANCE.write(json, statement.closing());
+                    Sum.OWED.write(json, statement.owed());
                     json.field("as_of", Times.format(statement.asOf())).endObject();
                 }));
     }

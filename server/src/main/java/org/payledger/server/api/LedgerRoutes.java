@@ -1,10 +1,15 @@
 package org.payledger.server.api;
 
+import java.math.BigInteger;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Ids;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.server.http.JsonWriter;
 import org.payledger.server.http.Lane;
 import org.payledger.server.http.Permission;
 import org.payledger.server.http.Problem;
@@ -40,10 +45,17 @@ final class LedgerRoutes {
                         Sum.DEBITS.write(out, row.debits());
                         Sum.CREDITS.write(out, row.credits());
                         Sum.CLOSING.write(out, row.closing());
+                        if (row.kind() == AccountKind.FEES) pending(out, trial.pendingFees(), row.currency());
                         out.endObject();
                     });
                     json.field("as_of", Times.format(trial.asOf())).endObject();
                 }));
+    }
+
+    private static void pending(JsonWriter json, @Nullable Map<String, BigInteger> fees, String currency) {
+        if (fees == null) json.name(Sum.PENDING.number).value((String) null);
+        else
+            Sum.PENDING.write(json, fees.getOrDefault(currency, BigInteger.ZERO));
     }
 
     private static CompletableFuture<Response> snapshot(Request request) {

@@ -85,6 +85,16 @@ class PayoutTermsApiTest {
     }
 
     @Test
+    void aStatementHasItsDebtAndTheFeesRowItsPendingMoney() {
+        node.keyed("/v1/payments", "card", "{'processor':'acme','merchant':'m','amount':110,'fee':9,'currency':'USD'}");
+        node.keyed("/v1/transfers", "fine",
+                "{'from':'m','to':'fees:USD','amount':5,'currency':'USD','allow_owed':true}");
+        assertThat(node.get("/v1/accounts/m/entries").body()).contains(json("'owed':5,'owed_text':'5'"));
+        assertThat(node.get("/v1/trial_balance").body()).containsOnlyOnce(json("'pending':"))
+                .contains(json("'closing':14,'closing_text':'14','pending':9,'pending_text':'9'"));
+    }
+
+    @Test
     void onlyAMerchantHasTermsOrAPayableAmount() {
         assertThat(node.keyed("/v1/accounts/c/updates", "terms", "{'terms':{}}").text("code"))
                 .isEqualTo("wrong_account_kind");

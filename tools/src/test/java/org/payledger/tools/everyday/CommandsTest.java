@@ -89,6 +89,7 @@ record CommandsTest(TestCluster cluster) {
         assertThat(json("show potter").get("owed").asLong()).isEqualTo(90);
         assertThat(json("payments --reference cart-9").at("/0/id").asString()).isEqualTo(id);
         assertThat(run("trial-balance")).containsPattern("processor +0.00 ZAR +10.00 ZAR +1.00 ZAR +-9.00 ZAR");
+        assertThat(run("statement potter")).contains("owed at the end: 0.90 ZAR");
     }
 
     @Test

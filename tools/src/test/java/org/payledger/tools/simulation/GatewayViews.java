@@ -1,5 +1,6 @@
 package org.payledger.tools.simulation;
 
+import java.math.BigInteger;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -13,6 +14,7 @@ import org.payledger.ledger.gateway.calls.Page;
 import org.payledger.ledger.gateway.history.Snapshot;
 import org.payledger.ledger.gateway.history.Statement;
 import org.payledger.ledger.gateway.history.TrialBalance;
+import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Fact;
@@ -54,9 +56,13 @@ record GatewayViews(Ids ids) {
     }
 
     static Map<String, Object> trialBalance(TrialBalance trial) {
+        Map<String, BigInteger> fees = trial.pendingFees();
         return new TreeMap<>(Map.of("as_of", instant(trial.asOf()), "data", trial.rows().stream()
                 .map(row -> new Views.TrialRow(word(row.kind()), row.currency(), row.opening().longValueExact(),
-                        row.debits().longValueExact(), row.credits().longValueExact(), row.closing().longValueExact()))
+                        row.debits().longValueExact(), row.credits().longValueExact(), row.closing().longValueExact(),
+                        fees == null || row.kind() != AccountKind.FEES
+                                ? null
+                                : fees.getOrDefault(row.currency(), BigInteger.ZERO).longValueExact()))
                 .toList()));
     }
 
@@ -105,7 +111,7 @@ record GatewayViews(Ids ids) {
         Map<String, Object> body = page(statement.page(), row -> new Views.StatementRow(ids.format(row),
                 row.transaction().entryOf(account).amount(), instant(row.time())));
         body.putAll(Map.of("as_of", instant(statement.asOf()), "opening_balance", statement.opening(),
-                "closing_balance", statement.closing()));
+                "closing_balance", statement.closing(), "owed", statement.owed()));
         return body;
     }
 

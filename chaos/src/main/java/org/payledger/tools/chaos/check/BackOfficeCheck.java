@@ -33,6 +33,7 @@ final class BackOfficeCheck {
 
     private final Journal journal;
     private final Findings findings;
+    private final boolean finalized;
     private final Map<String, List<Commit>> byReference = new HashMap<>();
     /** Each group's sums up to and including each time. */
     private final Map<Group, NavigableMap<Instant, Sums>> turnovers = new HashMap<>();
@@ -40,6 +41,7 @@ final class BackOfficeCheck {
     BackOfficeCheck(Journal journal, Outcomes outcomes, Findings findings) {
         this.journal = journal;
         this.findings = findings;
+        finalized = outcomes.rules.finalized();
         for (Commit commit : journal.commits()) {
             if (commit.cause() instanceof Operation.Pay pay && pay.reference() != null) {
                 byReference.computeIfAbsent(pay.reference(), _ -> new ArrayList<>()).add(commit);
@@ -72,11 +74,13 @@ final class BackOfficeCheck {
 
     void trialBalance(Listing.TrialBalance trial) {
         Set<TrialRow> expected = new HashSet<>();
+        boolean showsPending = finalized || trial.rows().stream().anyMatch(row -> row.pending() != null);
         turnovers.forEach((group, steps) -> {
             Sums start = upTo(trial.from(), steps);
             Sums end = upTo(trial.asOf(), steps);
             var row = new TrialRow(group.kind, group.currency, start.credits - start.debits, end.debits - start.debits,
-                    end.credits - start.credits, end.credits - end.debits);
+                    end.credits - start.credits, end.credits - end.debits,
+                    showsPending && group.kind.equals("fees") ? pendingFees(group.currency, trial.asOf()) : null);
             if (!end.equals(Sums.NONE)) expected.add(row);
         });
         findings.expect(TRIAL_BALANCE,
@@ -87,6 +91,12 @@ final class BackOfficeCheck {
             findings.expect(TRIAL_BALANCE, held == commits.size() || !commits.get(held).window().before(trial.window()),
                     () -> trial + " misses " + commits.get(held));
         }
+    }
+
+    private Long pendingFees(String currency, Instant time) {
+        return journal.partitions().stream().flatMap(List::stream).map(Commit::transaction)
+                .filter(record -> !record.time().isAfter(time)).flatMap(record -> record.pending().stream())
+                .filter(change -> change.account().equals("fees:" + currency)).mapToLong(Entry::amount).sum();
     }
 
     private static Sums upTo(Instant time, NavigableMap<Instant, Sums> steps) {

@@ -123,6 +123,9 @@ final class ListingCheck {
         findings.expect(LISTS, statement.openingBalance() == opening && statement.closingBalance() == closing,
                 () -> name + " runs from " + statement.openingBalance() + " to " + statement.closingBalance() + ", not "
                         + opening + " to " + closing);
+        long owed = books.asOf(statement.account(), statement.asOf(), Step::owed);
+        findings.expect(LISTS, statement.owed() == null || statement.owed() == owed,
+                () -> name + " ends with a debt of " + statement.owed() + ", not " + owed);
     }
 
     private void paymentList(Listing.Payments list) {

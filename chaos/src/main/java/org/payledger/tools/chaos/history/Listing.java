@@ -11,7 +11,7 @@ public sealed interface Listing {
     record Balances(Instant asOf, List<Balance> rows) implements Listing {}
 
     record Statement(Window window, String account, @Nullable Instant from, Instant asOf, long openingBalance,
-            long closingBalance, List<StatementRow> rows) implements Listing {}
+            long closingBalance, List<StatementRow> rows, @Nullable Long owed) implements Listing {}
 
     /** The ids of the payments that an account made or took, after one time and up to another. */
     record Payments(Window window, String account, Instant from, Instant to, List<String> ids) implements Listing {}

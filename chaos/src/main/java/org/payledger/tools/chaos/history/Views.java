@@ -78,5 +78,10 @@ public final class Views {
 
     public record Balance(String id, String currency, long balance) {}
 
-    public record TrialRow(String kind, String currency, long opening, long debits, long credits, long closing) {}
+    public record TrialRow(String kind, String currency, long opening, long debits, long credits, long closing,
+            @Nullable Long pending) {
+        public TrialRow(String kind, String currency, long opening, long debits, long credits, long closing) {
+            this(kind, currency, opening, debits, credits, closing, null);
+        }
+    }
 }

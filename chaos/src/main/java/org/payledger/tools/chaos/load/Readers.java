@@ -201,7 +201,8 @@ public final class Readers {
                             to == null ? new Window(start, recorder.now()) : Window.ANY_TIME, account, from,
                             to == null ? Instant.parse(last.get("as_of").asString()) : to,
                             last.get("opening_balance").asLong(),
-                            last.get("closing_balance").asLong(), newestFirst ? rows.reversed() : rows));
+                            last.get("closing_balance").asLong(), newestFirst ? rows.reversed() : rows,
+                            last.has("owed") ? last.get("owed").asLong() : null));
                 });
     }
 

@@ -421,7 +421,7 @@ class CheckerTest {
 
     private static Story statement(List<StatementRow> rows) {
         var story = new Story();
-        return story.list(new Listing.Statement(story.next(), "shop", null, time(2), 0, 540, rows));
+        return story.list(new Listing.Statement(story.next(), "shop", null, time(2), 0, 540, rows, 0L));
     }
 
     private static Reply balance(long balance) {

@@ -18,6 +18,7 @@ import org.payledger.ledger.gateway.calls.Calls;
 import org.payledger.ledger.gateway.calls.Cursors;
 import org.payledger.ledger.gateway.calls.Invalid;
 import org.payledger.ledger.gateway.calls.Merge;
+import org.payledger.ledger.model.Accounts;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
@@ -173,9 +174,13 @@ public final class Statements {
                 (shard, last, count) -> entries(shard, last == null ? from : from.at(last), count, shards.size()),
                 from.descent == null ? ORDER : ORDER.reversed(), wanted, from::after, request.limit,
                 row -> Transaction.CODEC.encode(row.transaction()).length);
-        return merge.page(shards).thenApply(page -> Optional
-                .of(new Paged(new Statement(from.asOf, from.opening.toBigInteger(), from.closing.toBigInteger(), page),
-                        from::after)));
+        // Most accounts have never borrowed, and a list of payments shows no debt.
+        CompletableFuture<Exact> owed = request.paymentsOnly || home.isEmpty()
+                || home.get().home().borrowed().signum() == 0
+                        ? completedFuture(Exact.ZERO)
+                        : balance(Accounts.owed(from.account), from.asOf).thenApply(Exact::negate);
+        return merge.page(shards).thenCombine(owed, (page, debt) -> Optional.of(new Paged(new Statement(from.asOf,
+                from.opening.toBigInteger(), from.closing.toBigInteger(), debt.toBigInteger(), page), from::after)));
     }
 
     private CompletableFuture<Merge.Slice<Recorded>> entries(int shard, Cursor from, int count, int shards) {

@@ -18,6 +18,7 @@ import org.payledger.ledger.gateway.calls.Futures;
 import org.payledger.ledger.gateway.calls.Invalid;
 import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.Total;
 import org.payledger.ledger.model.Turnover;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
@@ -26,10 +27,14 @@ import org.payledger.ledger.protocol.Reply;
  * What the accounts of each kind and currency held, were debited and were credited, over a range of time that ends at {@code asOf}.
  *
  * @param rows in order of currency and kind. Internal accounts share one row, whether or not they may be negative
+ * @param pendingFees by currency, what processors had yet to confirm of the fees at the end. Null if that is before the upgrade to
+ *        cluster version 8
  */
-public record TrialBalance(long asOf, List<Row> rows) {
+public record TrialBalance(long asOf, List<Row> rows, @Nullable Map<String, BigInteger> pendingFees) {
     /** With a page for each, a shard that is further behind than this has yet to sum the journal from before its upgrade. */
     private static final int MAX_PAGES = 64;
+
+    private record OfShard(List<Row> rows, @Nullable List<Total> pendingFees) {}
 
     public record Row(AccountKind kind, String currency, BigInteger opening, BigInteger debits, BigInteger credits) {
         public BigInteger closing() {
@@ -55,8 +60,8 @@ public record TrialBalance(long asOf, List<Row> rows) {
             return EveryShard
                     .statuses(calls).thenCompose(all -> Futures.all(IntStream.range(0, all.size()).boxed().toList(),
                             shard -> sum(calls, shard, after, null, 1).thenCombine(sum(calls, shard, asOf, null, 1),
-                                    TrialBalance::between)))
-                    .thenApply(shards -> new TrialBalance(asOf, merged(shards)));
+                                    (start, end) -> new OfShard(between(start, end), end.pendingFees()))))
+                    .thenApply(shards -> new TrialBalance(asOf, merged(shards), pendingFees(shards)));
         });
     }
 
@@ -86,9 +91,18 @@ public record TrialBalance(long asOf, List<Row> rows) {
                 debits.toBigInteger(), credits.toBigInteger());
     }
 
-    private static List<Row> merged(List<List<Row>> shards) {
+    private static @Nullable Map<String, BigInteger> pendingFees(List<OfShard> shards) {
+        Map<String, BigInteger> sums = new TreeMap<>();
+        for (OfShard shard : shards) {
+            if (shard.pendingFees == null) return null;
+            shard.pendingFees.forEach(fees -> sums.merge(fees.currency(), fees.net().toBigInteger(), BigInteger::add));
+        }
+        return sums;
+    }
+
+    private static List<Row> merged(List<OfShard> shards) {
         Map<Row, Row> rows = new TreeMap<>(Comparator.comparing(Row::currency).thenComparing(Row::kind));
-        shards.forEach(shard -> shard.forEach(row -> rows.merge(row, row, Row::plus)));
+        shards.forEach(shard -> shard.rows.forEach(row -> rows.merge(row, row, Row::plus)));
         return List.copyOf(rows.values());
     }
 }

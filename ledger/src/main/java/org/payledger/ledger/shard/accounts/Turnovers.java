@@ -21,6 +21,7 @@ import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.journal.Journal;
+import org.payledger.ledger.shard.state.Header;
 import org.payledger.ledger.shard.state.PageEnds;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.shard.state.Rows;
@@ -44,10 +45,12 @@ public final class Turnovers {
 
     private final Rows<Turnover> kept;
     private final Rows<Long> registers;
+    private final Header header;
     private final Journal journal;
     private final AccountBook book;
 
-    public Turnovers(Store store, Journal journal, AccountBook book) {
+    public Turnovers(Store store, Header header, Journal journal, AccountBook book) {
+        this.header = header;
         kept = new Rows<>(store, Table.INDEXES, Turnover.class);
         registers = new Rows<>(store, Table.REGISTERS, Long.class);
         this.journal = journal;
@@ -57,6 +60,11 @@ public final class Turnovers {
     /** Called in the first log entry of cluster version 6. */
     public void noteUpgrade() {
         if (journal.lastPosition() > 0) registers.put(RowKeys.UNINDEXED, journal.lastPosition());
+    }
+
+    /** Called in the first log entry of cluster version 8, if the shard has earlier records. */
+    public void notePendingFees() {
+        PendingFees.noteUpgrade(kept.store(), header, book, journal.lastPosition());
     }
 
     public boolean hasIndexedOldCharges() {
@@ -76,6 +84,7 @@ public final class Turnovers {
         List<Command.KeepTurnover.OldCharge> charges = new ArrayList<>();
         long unindexed = query.asOf() == 0 ? unindexed() : 0;
         var payments = new ShortPayments(sums);
+        var fees = new PendingFees(kept.store(), header, from);
         PageEnds.Limit effort = journal.effort();
         long position = from.position();
         long time = from.time();
@@ -88,7 +97,9 @@ public final class Turnovers {
             bytes += head.bytes;
             position++;
             if (head.isShortPayment) payments.add(head);
-            else if (!head.isShortSuccess) add(journal.read(position), sums, position <= unindexed ? charges : null);
+            else if (!head.isShortSuccess)
+                add(journal.read(position), sums, fees, position <= unindexed ? charges : null);
+            fees.reach(position);
             cutShort = position - from.position() == RECORDS_PER_PAGE || bytes >= BYTES_PER_PAGE || effort.isSpent()
                     || charges.size() == Query.Summing.MOST_CHARGES;
         }
@@ -96,7 +107,7 @@ public final class Turnovers {
                 .map(sum -> new Turnover.Row(sum.getKey().kind, sum.getKey().currency,
                         sum.getValue().get(0), sum.getValue().get(1)))
                 .toList();
-        return new Reply.Summed(new Turnover(position, time, rows), !cutShort, charges,
+        return new Reply.Summed(new Turnover(position, time, rows, fees.totals()), !cutShort, charges,
                 unindexed > 0 || cutShort || position - from.position() >= Query.Summing.WORTH_KEEPING);
     }
 
@@ -152,8 +163,9 @@ public final class Turnovers {
         pair.add(amount < 0 ? 0 : 1, Math.abs(amount));
     }
 
-    private void add(Recorded recorded, Map<Group, Exacts> sums,
+    private void add(Recorded recorded, Map<Group, Exacts> sums, PendingFees fees,
             @Nullable List<Command.KeepTurnover.OldCharge> charges) {
+        fees.add(recorded);
         List<Entry> entries = recorded.entries();
         for (int i = 0; i < entries.size(); i++) {
             Entry entry = entries.get(i);

@@ -63,6 +63,7 @@ public final class RowKeys {
     public static final byte[] UNINDEXED_AT_VERSION_7 = {'I', 'h'};
     /** The first time of cluster version 8, if the shard had earlier records. */
     public static final byte[] SALES_SINCE = {'S'};
+    public static final byte[] PENDING_FEES = {'S', 'p'};
     public static final byte[] PASSED_CLAIMS = {'P'};
     public static final byte[] WAITED_FAILURES = {'f'};
     static final byte[] FLOOR = {'V', 'f'};
