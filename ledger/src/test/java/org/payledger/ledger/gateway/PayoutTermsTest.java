@@ -192,7 +192,7 @@ final class PayoutTermsTest extends TermsScript {
     }
 
     @Test
-    void aMoveOfTheHomeAndBackVoidsTheReports() {
+    void aPayoutSweepsAgainIfTheHomeHasMovedAndComeBack() {
         setTerms(0, 9000, 5);
         soldOn(1, 1000);
         Race payout = new Race(1, Query.PartAndSales.class::isInstance, payOut(9999));
@@ -255,14 +255,14 @@ final class PayoutTermsTest extends TermsScript {
 
     @Test
     void aDayThatReplacesARowOfLongAgoTakesNothingFromIt() {
-        setTerms(0, 10_000, 180);
+        setTerms(1, 10_000, 180);
         Recorded old = soldOn(0, 1000);
         passDays(SalesDays.KEPT_DAYS - 1);
         soldOn(0, 20);
         passDays(1);
         soldOn(0, 3);
         notify(old, Fact.Type.DISPUTE_OPENED, "dp", 500);
-        assertThat(payable()).containsExactly(523L, 0L, 23L, 500L);
+        assertThat(payable()).containsExactly(523L, 3L, 20L, 500L);
     }
 
     /** A request that has been stopped once a shard has answered a certain message. */

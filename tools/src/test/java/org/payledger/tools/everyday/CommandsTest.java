@@ -94,27 +94,27 @@ record CommandsTest(TestCluster cluster) {
 
     @Test
     void setsPayoutTermsAndShowsWhatIsPayable() {
-        run("account create patron customer NOK --opening-balance 1000");
-        run("account create weaver merchant NOK");
-        run("pay patron weaver 1000 NOK");
-        assertThat(run("account terms weaver --reserve-bps 1000 --reserve-days 90 --key terms-1"))
+        run("account create tenant customer NOK --opening-balance 1000");
+        run("account create glazier merchant NOK");
+        run("pay tenant glazier 1000 NOK");
+        assertThat(run("account terms glazier --reserve-bps 1000 --reserve-days 90 --key terms-1"))
                 .contains("reserve of 1000 bps for 90 days");
-        assertThat(json("show weaver").at("/terms/reserve_days").asInt()).isEqualTo(90);
-        assertThat(run("account payable weaver")).containsPattern("reserved +1.00 NOK\\s+payable +9.00 NOK");
-        assertThat(attempt("account terms weaver --reserve-bps 1").err()).contains("reserve_days must be more");
-        assertThat(json("transfer weaver funding:NOK 9999 NOK --up-to").get("amount").asLong()).isEqualTo(900);
-        run("account terms weaver");
-        assertThat(json("account payable weaver").get("payable").asLong()).isEqualTo(100);
+        assertThat(json("show glazier").at("/terms/reserve_days").asInt()).isEqualTo(90);
+        assertThat(run("account payable glazier")).containsPattern("reserved +1.00 NOK\\s+payable +9.00 NOK");
+        assertThat(attempt("account terms glazier --reserve-bps 1").err()).contains("reserve_days must be more");
+        assertThat(json("transfer glazier funding:NOK 9999 NOK --up-to").get("amount").asLong()).isEqualTo(900);
+        run("account terms glazier");
+        assertThat(json("account payable glazier").get("payable").asLong()).isEqualTo(100);
     }
 
     @Test
     void paysWithFlagsAndReconcilesNoConfirmedWalletPayment(@TempDir Path dir) throws IOException {
-        run("account create guest customer DKK --opening-balance 2000");
+        run("account create lodger customer DKK --opening-balance 2000");
         run("account create inn merchant DKK");
-        String id = json("pay guest inn 1000 DKK --fee 100 --keep-fee --confirmed").get("id").asString();
+        String id = json("pay lodger inn 1000 DKK --fee 100 --keep-fee --confirmed").get("id").asString();
         run("refund " + id + " 500");
         assertThat(json("show inn").get("balance").asLong()).isEqualTo(400);
-        String hold = json("hold place guest inn 50 DKK").get("id").asString();
+        String hold = json("hold place lodger inn 50 DKK").get("id").asString();
         assertThat(run("hold capture " + hold + " 50 --confirmed")).containsPattern("status +succeeded");
         Path report = Files.writeString(dir.resolve("report.csv"), "category,payment,source_id,currency,gross\n");
         run("reconcile " + report + " --currency DKK");

@@ -129,7 +129,7 @@ final class BareShards implements SimulatedLedger {
         LongFunction<Duration> time = micros -> Collections
                 .min(List.of(Duration.of(micros, ChronoUnit.MICROS), LONGEST_SETTING));
         return new Rules(time.apply(rules.windowMicros()), time.apply(rules.retentionMicros()),
-                time.apply(rules.pendingMicros()), allowance, hiddenStops, false);
+                time.apply(rules.pendingMicros()), allowance, hiddenStops, false, false);
     }
 
     Gateway anyGateway() {

@@ -51,7 +51,7 @@ record WholeNodes(Cluster cluster) implements SimulatedLedger {
     @Override
     public Rules rules() {
         Rules rules = BareShards.rulesOf(cluster.map().rules(), Rules.DEFAULTS.allowance(), hiddenStops());
-        return cluster.plan.faults().contains(Fault.UPGRADE) ? rules : rules.asFinalized();
+        return cluster.plan.faults().contains(Fault.UPGRADE) ? rules.asUpgrading() : rules.asFinalized();
     }
 
     /** A longer step back leaves the clocks earlier than before any stop, which the ledger must notice. */

@@ -82,7 +82,7 @@ final class TermsCheck {
 
     /** During an upgrade, the feed does not tell which payments are sales. */
     void run() {
-        if (outcomes.rules.finalized()) updates.keySet().forEach(this::checkDebits);
+        if (!outcomes.rules.upgrades()) updates.keySet().forEach(this::checkDebits);
     }
 
     void read(Exchange exchange, String account) {
@@ -94,7 +94,7 @@ final class TermsCheck {
                         && books.during(account, window, Step::free)
                                 .contains(shown.available() - outcomes.creditLimit(account)),
                 () -> "wrong available or payable: " + exchange);
-        if (!outcomes.rules.finalized()) return;
+        if (outcomes.rules.upgrades()) return;
         findings.expect(Promise.TERMS, rules(account, window).stream().anyMatch(rule -> {
             var reserved = books.during(account, window, step -> withheld(step, rule) - WHOLE * delayed(step, rule));
             return books.during(account, window, step -> delayed(step, rule)).contains(shown.delayed())

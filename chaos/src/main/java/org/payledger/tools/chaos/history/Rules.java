@@ -10,14 +10,19 @@ import java.util.List;
  * @param pending how long a payment may have no fact before it is an exception
  * @param allowance how much later than that the ledger may act, as it counts no time in which it was down
  * @param finalized whether it is known to have followed this release's rules from the start
+ * @param upgrades whether it is known to have taken them up meanwhile
  */
 public record Rules(Duration window, Duration retention, Duration pending, Duration allowance,
-        List<HiddenStop> hiddenStops, boolean finalized) {
+        List<HiddenStop> hiddenStops, boolean finalized, boolean upgrades) {
     public static final Rules DEFAULTS = new Rules(Duration.ofDays(1), Duration.ofDays(30), Duration.ofDays(1),
-            Duration.ofHours(1), List.of(), false);
+            Duration.ofHours(1), List.of(), false, false);
 
     public Rules asFinalized() {
-        return new Rules(window, retention, pending, allowance, hiddenStops, true);
+        return new Rules(window, retention, pending, allowance, hiddenStops, true, false);
+    }
+
+    public Rules asUpgrading() {
+        return new Rules(window, retention, pending, allowance, hiddenStops, false, true);
     }
 
     /** Whether the window can have passed between two of the clients' times. */
