@@ -94,9 +94,10 @@ public final class Main {
         try {
             return new NodeCommand().run(new NodeDirectory(Path.of(args[2])));
         } catch (IOException | InterruptedException | RuntimeException failure) {
-            CommandLine node = commandLine(neededFor(args)).getSubcommands().get(args[0]);
+            ParseResult parsed = commandLine(neededFor(args)).parseArgs(args);
+            CommandLine node = parsed.asCommandLineList().getLast();
             try {
-                return CommandFailure.report(failure, node, node.parseArgs(args[1], args[2]));
+                return CommandFailure.report(failure, node, parsed);
             } catch (Exception bug) {
                 bug.printStackTrace(node.getErr());
                 node.getErr().flush();
