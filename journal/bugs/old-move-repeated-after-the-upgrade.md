@@ -15,3 +15,7 @@ charge stays only if that is accepted. `StripeMovesTest.aMoveThatWasCutOffBefore
 
 A move to a payment that existed already is not taken back, since the save of the file also confirmed that payment. If the first key then paid, both have the charge, and
 the first fails, as it did in 0.7.0.
+
+**One case is open.** A node that is paused inside such a move from before the upgrade is finalized still sends the unconditional failure when it resumes, though
+another node has meanwhile let the charge stay. A tester, a model, stopped a real node with 32 edits in hand just as `finalize` answered, and one of those charges ended
+with no payment (`StripeMovesTest.aNodeThatIsPausedAcrossTheFinalizationLeavesTheChargeWithOnePayment`).

@@ -1,6 +1,7 @@
 package org.payledger.server.stripe;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.stripe.model.Event;
 import java.io.IOException;
@@ -25,6 +26,7 @@ import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.server.api.Notification;
+import org.payledger.testkit.KnownIssue;
 
 /**
  * A charge's label leaves an unpaid key while a second node has one of its events in hand. That node is paused before
@@ -278,6 +280,27 @@ class StripeMovesTest extends StripeScript {
             if (!paused) rig.send(race.label(race.first));
             race.pay(race.second);
             assertThat(race.states()).as(race.first).containsExactly("succeeded 400", "pending 500");
+        }
+    }
+
+    /** The node has the edit in hand from before the upgrade is finalized until after another has taken its move back. */
+    @Test
+    @KnownIssue(symptom = "\\[the payments of first-\\d+\\].*\\[\"failed 0\", \"pending 500\"\\]")
+    void aNodeThatIsPausedAcrossTheFinalizationLeavesTheChargeWithOnePayment()
+            throws IOException, InterruptedException {
+        boolean paused = true;
+        for (int calls = 0; paused; calls++) {
+            restart(true, false, RuleVersion.V0_7);
+            rig.ledger.announce(RuleVersion.V0_7.number());
+            var race = new Race(calls);
+            paused = rig.sendPausing(race.label(race.second).getFirst(), calls, () -> {
+                assertThatCode(rig::finalizeUpgrade).doesNotThrowAnyException();
+                race.pay(race.first);
+                rig.send(race.label(race.first));
+            });
+            race.pay(race.second);
+            rig.send(race.refund());
+            assertThat(race.states()).as("the payments of %s", race.first).containsOnlyOnce("succeeded 400");
         }
     }
 
