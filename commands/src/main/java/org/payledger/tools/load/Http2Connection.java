@@ -24,6 +24,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.payledger.server.http.Http2Codec;
@@ -69,8 +70,9 @@ final class Http2Connection extends Connection {
         // Headers that differ in each request would only push the others out of the table.
         codec = new Http2Codec(false, new Http2ConnectionHandlerBuilder().frameListener(frames).validateHeaders(false)
                 .initialSettings(Http2Settings.defaultSettings().pushEnabled(false).initialWindowSize(WINDOW_BYTES))
-                .headerSensitivityDetector((name, value) -> !value.equals(authorization) && !value.equals(authority)
-                        && !HttpHeaderNames.CONTENT_TYPE.equals(name)));
+                .headerSensitivityDetector((name, value) -> !AsciiString.contentEquals(value, authorization)
+                        && !authority.contentEquals(value)
+                        && !HttpHeaderNames.CONTENT_TYPE.contentEquals(name)));
         codec.connection().addListener(frames);
     }
 
@@ -137,7 +139,7 @@ final class Http2Connection extends Connection {
         flush();
         boolean isLeaving = codec.connection().goAwayReceived();
         for (int i = 0; i < ended.size() && !isBroken(); i++) {
-            Sent each = sent.remove(ended.get(i));
+            Sent each = Objects.requireNonNull(sent.remove(ended.get(i)));
             pool.answered(this, true);
             if (each.whole) {
                 each.attempt.done().accept(new Response(each.status, each.replayed, each.body, each.attempt.number()));

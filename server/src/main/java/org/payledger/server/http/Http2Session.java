@@ -83,7 +83,7 @@ final class Http2Session implements Occupant, Occupant.Roster, Transport.Receive
                         .initialWindowSize(Limits.BODY_BYTES).maxHeaderListSize(HEAD_BYTES))
                 .validateRequiredPseudoHeaders(true).decoderEnforceMaxRstFramesPerWindow(2 * Limits.HTTP2_REQUESTS, 1)
                 .encoderEnforceMaxRstFramesPerWindow(2 * Limits.HTTP2_REQUESTS, 1)
-                .headerSensitivityDetector((name, _) -> HttpHeaderNames.CONTENT_LENGTH.equals(name)));
+                .headerSensitivityDetector((name, _) -> HttpHeaderNames.CONTENT_LENGTH.contentEquals(name)));
         codec.connection().addListener(frames);
         requestKey = codec.connection().newKey();
     }
