@@ -39,7 +39,8 @@ A replica with a full disk never gets as far as running, so it also looks at the
 - **Half a file is kept only within one run.** After a failed fsync the page cache may show what the disk lacks.
 - **The comparison's cursor names the copy,** and is stored only while every range has matched a replica of another origin.
 
-Fetching from both peers was not built. It could help only with the journal's segments.
+Fetching from both peers was not built. It could help only with the journal's segments. A later copy of 630 MB took 4.8 s, which is its limit of 128 MiB/s, so a second source would
+gain nothing before that limit is lifted.
 
 ## Result
 

@@ -79,6 +79,18 @@ claims while the one before is delivered. The two changes were not timed apart.
 That is 2.5 times as fast, where the goal was five. With so few keys, much of the time may be the rounds in which the moves grow from one slot. A growth from few shards to
 many gains less, since shards get their first slots in order and each source has one target at a time.
 
+Each source then still grew its own moves from 50 rows, though it is the target's code that is cold. Now all moves to one target share a size. The same drill, three times each in turn
+on twelve cores, with other drills on the same disk:
+
+| | moves | keys a second | longest pause |
+|---|---|---|---|
+| A size for each source | 96-98 | 48,000-70,000 | 113-134 ms |
+| **A size for each target** | 49-57 | 79,000-82,000 | 173-193 ms |
+
+By the earlier sitting's figures that is about three times 0.7.0's speed, so **the goal of five is still missed.** Requests waited for up to 3.1 s before and 2.2 s after, in the pair of runs
+that came last, and otherwise for up to 418 and 590 ms. We did not find out whether the shared disk caused that. Half as many moves saved only a fifth of the time for each key, so most of what is left is not the rounds.
+We did not profile it, or run a larger size.
+
 ## What failed
 
 - **Slots that came back.** A moved slots to B, and B moved them back before A had ended its move. A repeated step of the

@@ -30,7 +30,7 @@ public final class SlotSpreader {
     private final BackgroundGateway gateway;
     private final BooleanSupplier leads;
     private final RollCall rollCall;
-    private final Map<Integer, MoveSize> sizesBySource = new HashMap<>();
+    private final Map<Integer, MoveSize> sizesByTarget = new HashMap<>();
 
     public SlotSpreader(ClusterContext node, BackgroundGateway gateway, BooleanSupplier leads, RollCall rollCall) {
         this.rollCall = rollCall;
@@ -59,7 +59,7 @@ public final class SlotSpreader {
                 .toList();
         List<SlotMove> made = new ArrayList<>();
         CompletableFuture<Void> all = CompletableFuture.allOf(moves.stream()
-                .map(move -> make(move, sizeFor(map, move)).thenRun(() -> made.add(move)))
+                .map(move -> make(move).thenRun(() -> made.add(move)))
                 .toArray(CompletableFuture<?>[]::new));
         return all.exceptionally(_ -> null).thenCompose(_ -> made.contains(first)
                 ? node.register().change(latest -> first.equals(latest.moving()) ? ended(latest, made) : latest)
@@ -67,11 +67,11 @@ public final class SlotSpreader {
                 : all);
     }
 
-    private CompletableFuture<Void> make(SlotMove move, MoveSize size) {
+    private CompletableFuture<Void> make(SlotMove move) {
         return gateway.call(ledger -> ledger.moveSlots(move.from(), move.to(), move.target())).thenAccept(pause -> {
             LOG.info("Moved {} slots to shard {}; they paused for {} ms and {} rows", move.to() - move.from(),
                     move.target(), pause.micros() / 1000, pause.rows());
-            size.note(move, pause);
+            sizeFor(move).note(move, pause);
         });
     }
 
@@ -98,10 +98,10 @@ public final class SlotSpreader {
         int sources = map.clusterVersion() >= Gateway.VERSION_8 ? MOST_MOVES : 1;
         return SlotMove.fromEachSource(map.slots(), map.placements().size(), sources).stream()
                 .filter(move -> map.placements().get(move.target()).members().size() >= map.replicas())
-                .map(move -> move.limitedTo(sizeFor(map, move).slotsFor(move.target())));
+                .map(move -> move.limitedTo(sizeFor(move).slots()));
     }
 
-    private MoveSize sizeFor(ClusterMap map, SlotMove move) {
-        return sizesBySource.computeIfAbsent(map.slots().shardOf(move.from()), _ -> new MoveSize());
+    private MoveSize sizeFor(SlotMove move) {
+        return sizesByTarget.computeIfAbsent(move.target(), _ -> new MoveSize());
     }
 }

@@ -26,7 +26,7 @@ public final class StraySlots {
     private final Hosts hosts;
     private final BackgroundGateway gateway;
     private final Map<Integer, Occasion> agreed = new HashMap<>();
-    private final MoveSize size = new MoveSize();
+    private final Map<Integer, MoveSize> sizesByTarget = new HashMap<>();
 
     public StraySlots(ClusterContext node, Hosts hosts, BackgroundGateway gateway) {
         this.node = node;
@@ -59,7 +59,8 @@ public final class StraySlots {
     }
 
     private CompletableFuture<Void> move(SlotOwners.Astray slots) {
-        var move = new SlotMove(slots.from(), Math.min(slots.to(), slots.from() + size.slotsFor(slots.shard())),
+        MoveSize size = sizesByTarget.computeIfAbsent(slots.shard(), _ -> new MoveSize());
+        var move = new SlotMove(slots.from(), Math.min(slots.to(), slots.from() + size.slots()),
                 slots.shard());
         return gateway.call(ledger -> ledger.moveSlots(move.from(), move.to(), move.target())).thenAccept(pause -> {
             LOG.info("Moved {} slots to shard {}, where the cluster map has them", move.to() - move.from(),

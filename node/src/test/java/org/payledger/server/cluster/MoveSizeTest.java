@@ -14,9 +14,11 @@ class MoveSizeTest {
     }
 
     @Test
-    void aFastClusterMovesMoreExceptToANewShard() {
+    void aFastClusterMovesMoreExceptAtFirst() {
+        size.note(new SlotMove(0, 1, 3), new Pause(25, 20_000));
+        assertThat(size.slots()).isEqualTo(2);
         assertThat(settle(25, 20_000)).isEqualTo(160);
-        assertThat(size.slotsFor(4)).isEqualTo(2);
+
     }
 
     @Test
@@ -27,9 +29,9 @@ class MoveSizeTest {
 
     private int settle(int rowsPerSlot, long pauseMicros) {
         for (int i = 0; i < 20; i++) {
-            int slots = size.slotsFor(3);
+            int slots = size.slots();
             size.note(new SlotMove(0, slots, 3), new Pause(slots * rowsPerSlot, pauseMicros));
         }
-        return size.slotsFor(3);
+        return size.slots();
     }
 }
