@@ -10,6 +10,7 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -92,6 +93,7 @@ class BucketArchiveTest {
             assertRestores("earlier", paidEarlier, revoked, "--from", ARCHIVE, "--as-of", earlier.toString());
             assertRestores("named", paidEarlier, revoked, "--from", named);
             assertRestores("copied", paid.size(), revoked, "--from", BACKUPS, "--fetch-on-nodes");
+            assertRestores("early", paid.size(), revoked, "--from", BACKUPS, "--serve-early");
             TestCluster.Run later = command("restore", "--from", ARCHIVE, "--as-of", "2999-01-01", "--dir",
                     root.resolve("never").toString(), "127.0.0.1:1");
             assertThat(later.status()).isOne();
@@ -165,9 +167,13 @@ class BucketArchiveTest {
         TestCluster.Run run = command(Stream.concat(Stream.of("restore", "--dir", root.resolve(name).toString(),
                 "127.0.0.1:" + LocalCluster.freePorts(2)), Stream.of(options)).toArray(String[]::new));
         assertThat(run.status()).as("%s", run).isZero();
-        assertThat(Files.exists(NodeDirectory.of(root.resolve(name), 0).consensus()))
+        NodeDirectory node = NodeDirectory.of(root.resolve(name), 0);
+        boolean servesEarly = List.of(options).contains("--serve-early");
+        if (servesEarly)
+            Files.writeString(node.jvmOptions(), "\n-Dpayledger.restoreFirstBytes=0\n", StandardOpenOption.APPEND);
+        assertThat(Files.exists(node.consensus()))
                 .as("the command has fetched the shards")
-                .isEqualTo(!List.of(options).contains("--fetch-on-nodes"));
+                .isEqualTo(!List.of(options).contains("--fetch-on-nodes") && !servesEarly);
         try (TestCluster restored = start(name)) {
             LedgerClient ledger = restored.client().build();
             assertThat(ledger.account("shop").orElseThrow().balance()).isEqualTo(BigInteger.valueOf(97L * kept));
@@ -177,6 +183,8 @@ class BucketArchiveTest {
                         .isEqualTo(i < kept);
             }
             assertThat(ledger.account("shop").orElseThrow().balance()).isEqualTo(BigInteger.valueOf(97L * paid.size()));
+            if (servesEarly)
+                restored.awaitStatus(status -> !status.get("problems").toString().contains("yet to fetch"));
             assertThat(restored.run("keys", "list")).doesNotContain(revoked.id());
             restored.run("verify");
         }
