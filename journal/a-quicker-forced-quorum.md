@@ -23,7 +23,8 @@ The watch is [what makes the order safe](giving-up-data.md), so it stays. The no
 - **The survivor keeps its loaded state.** It has applied only committed entries, so that is what a checkpoint at that entry would give. Loading again also cured a row that was wrong only in memory.
   So it still loads if it has no proof, or if anything is known against its rows.
 - **It checks its memory during the watch.** A difference then leads to the loading. The check counts for 10 s, as any other does, so an order that takes longer repeats it.
-- **The mending begins at once, and its second half follows the first.** Each waited for the janitor's next second.
+- **The mending begins at once.** It waited for the janitor's next second. Its second half still does. Chaining the two was timed below, and then taken out, since the ledger's tests
+  rely on stopping between them. So add up to a second to the figures for now.
 
 Taking a checkpoint during the watch was rejected. It would have saved the replay but not the loading, and would have written a wrong row to disk.
 

@@ -95,8 +95,6 @@ public final class Janitor {
         StrayLinks strayLinks = new StrayLinks(calls, shard, gateway.rules().idleMicros());
         SharedHorizon horizon = new SharedHorizon(gateway);
         summer = new Summer(calls, shard);
-        Chore mending = new Chore(
-                cursor -> mender == null ? completedFuture(cursor) : mender.run().thenApply(_ -> cursor));
         chores = List.of(new Chore(
                 cursor -> calls.write(shard, new Command.Tick()).thenAccept(this::saw)
                         .thenApply(_ -> cursor)),
@@ -115,10 +113,8 @@ public final class Janitor {
                         _ -> new Backfiller(gateway, shard, charges).step().thenApply(more -> new byte[more ? 1 : 0])),
                 new Chore(cursor -> shard == 0 ? horizon.runIfDue().thenApply(_ -> cursor) : completedFuture(cursor)),
                 new Chore(cursor -> finishMove().thenApply(_ -> cursor)),
-                // The accounts are mended once the keys are, and payments wait for both.
-                new Chore(cursor -> reclaimer.run(forcedQuorums, soundMicros).thenRun(mending::run)
-                        .thenApply(_ -> cursor)),
-                mending,
+                new Chore(cursor -> reclaimer.run(forcedQuorums, soundMicros).thenApply(_ -> cursor)),
+                new Chore(cursor -> mender == null ? completedFuture(cursor) : mender.run().thenApply(_ -> cursor)),
                 new Chore(cursor -> hasVersion6 && review != null
                         ? review.run().thenApply(_ -> cursor)
                         : completedFuture(cursor)));
