@@ -1,5 +1,6 @@
 package org.payledger.consensus;
 
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -33,6 +34,12 @@ public interface AppliedLog {
      * @param bytes about the most to read, but for one entry that is larger
      */
     CompletableFuture<Optional<List<LogEntry>>> read(long afterIndex, long afterHash, LogMark upTo, int bytes);
+
+    /**
+     * On the loop: the data of the entries that follow the applied ones, and that the replica does not know to be committed. Some may
+     * have been acknowledged. There are none while it does not run, or has committed entries to apply.
+     */
+    CompletableFuture<List<ByteBuffer>> uncommitted();
 
     /** The mark's term is not used. It fails while the replica has files that are not open. */
     CompletableFuture<Relation> relationTo(LogMark mark);

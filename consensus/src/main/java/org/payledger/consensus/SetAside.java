@@ -6,7 +6,7 @@ import java.nio.file.Path;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The files of a replica whose committed entries a forced quorum has overruled. It blocks. */
+/** The files of a replica whose entries a forced quorum has overruled. It blocks. */
 public interface SetAside {
     Path directory();
 

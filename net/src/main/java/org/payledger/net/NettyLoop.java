@@ -129,6 +129,11 @@ public final class NettyLoop implements Loop {
         return random;
     }
 
+    @Override
+    public boolean hasTimeToSpare() {
+        return pace.hasTimeToSpare();
+    }
+
     /** Only the loop itself may call this. */
     void noteRemotePeer() {
         hasRemotePeers = true;

@@ -20,6 +20,9 @@ final class Pace {
     private static final int SAVED_TURNS = 2;
     /** A loop that waits for a core for this share of the time is on a full machine. */
     private static final double CROWDED = 0.05;
+    private static final double SPARE_LOAD = 0.6;
+    /** Linux counts each waking as a wait, which comes to as much as 8% on a half-idle machine. */
+    private static final double SPARE_WAITING = 0.12;
 
     /** What a loop runs, and so how many packets' time its turns keep apart when it is full. */
     enum Work {
@@ -79,6 +82,11 @@ final class Pace {
     /** Zero or less if the next turn may start now. */
     long restNanos(long nowNanos) {
         return nextTurnNanos - nowNanos;
+    }
+
+    /** A loop that also serves callers never has, since its node has few cores. See {@code journal/one-fsync.md}. */
+    boolean hasTimeToSpare() {
+        return work == Work.REPLICAS && load < SPARE_LOAD && waiting < SPARE_WAITING;
     }
 
     private void sample(long nowNanos) {

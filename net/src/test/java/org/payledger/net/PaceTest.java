@@ -51,6 +51,20 @@ class PaceTest {
     }
 
     @Test
+    void onlyAReplicasOwnLoopThatIsNeitherFullNorKeptFromItsCoreHasTimeToSpare() {
+        assertThat(hasTimeToSpare(Pace.Work.REPLICAS, SECOND / 3, SECOND / 20)).isTrue();
+        assertThat(hasTimeToSpare(Pace.Work.REPLICAS, SECOND * 3 / 4, 0)).isFalse();
+        assertThat(hasTimeToSpare(Pace.Work.REPLICAS, SECOND / 3, SECOND / 5)).isFalse();
+        assertThat(hasTimeToSpare(Pace.Work.EVERYTHING, SECOND / 10, 0)).isFalse();
+    }
+
+    private static boolean hasTimeToSpare(Pace.Work work, long wantedNanos, long waitedNanos) {
+        var after = new Pace(Duration.ofNanos(500_000), work, () -> wantedNanos, () -> waitedNanos, 0);
+        after.turned(SECOND, false);
+        return after.hasTimeToSpare();
+    }
+
+    @Test
     void aBusyLoopSpendsLittleOnItsTurns() {
         runForASecond(60_000);
         runForASecond(60_000);

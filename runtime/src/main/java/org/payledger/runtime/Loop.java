@@ -72,6 +72,11 @@ public interface Loop extends Executor {
     /** Seeded so that no two processes share a sequence, but no good for secrets. Only the loop itself may use it. */
     RandomGenerator random();
 
+    /** Whether it has a core to spare for work that only shortens a wait. Only the loop itself may ask. */
+    default boolean hasTimeToSpare() {
+        return true;
+    }
+
     /**
      * Schedules the next round of periodic work after about its period, at a moment that it shares with other such
      * work. Waking up is most of what an idle loop costs.

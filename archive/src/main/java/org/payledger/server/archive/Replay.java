@@ -142,9 +142,6 @@ final class Replay implements AutoCloseable {
         if (digests.size() > DIGESTS) digests.pollFirstEntry();
         Long own = digests.get(batch.digestTime());
         if (own != null) differs = own != batch.digest();
-        batch.beginOn(shard);
-        for (Batch.Part frame : batch.frames())
-            shard.apply(frame.calls(), false, frame.id());
-        shard.end();
+        batch.replayOn(shard);
     }
 }

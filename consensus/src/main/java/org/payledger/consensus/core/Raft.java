@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
@@ -25,9 +26,10 @@ public final class Raft {
      * @param thrifty whether a leader sends at once only to a majority
      * @param replicated whether the group is meant to have more than one voter
      * @param isDown whether a node is known to refuse connections
+     * @param isBusy whether the replica has no time to spare for more packets
      */
     public record Settings(int self, Timing timing, boolean thrifty, boolean replicated, RandomGenerator random,
-            IntPredicate isDown, IntSupplier clusterVersion) {}
+            IntPredicate isDown, IntSupplier clusterVersion, BooleanSupplier isBusy) {}
 
     final int self;
     final Timing timing;
@@ -36,6 +38,8 @@ public final class Raft {
     final Holdings holdings = new Holdings();
     long now;
     long applied;
+    /** How long its latest writes have taken. */
+    long usualWriteNanos;
     /** Binding elections that this replica has stood in since it last knew a leader. */
     int candidacies;
     boolean abstains;
@@ -52,6 +56,7 @@ public final class Raft {
     private HardState syncedState;
     private @Nullable HardState writingState;
     private long writingCommit;
+    private long writingSince;
     private boolean writeWanted;
     private long soleVoterTrustedUntil;
     private long lastOverheardAt;
@@ -263,7 +268,11 @@ public final class Raft {
         syncedState = Objects.requireNonNull(writingState);
         writingState = null;
         log.written();
-        log.recordedUpTo(writingCommit);
+        log.secureUpTo(writingCommit);
+        long took = now - writingSince;
+        usualWriteNanos = usualWriteNanos == 0
+                ? took
+                : usualWriteNanos + (Math.min(took, 4 * usualWriteNanos) - usualWriteNanos) / 8;
         role.written();
     }
 
@@ -297,7 +306,8 @@ public final class Raft {
 
     /** Whether {@link #ready} would begin a write of entries, or of their commit. */
     public boolean hasWriteDue() {
-        return writingState == null && (log.hasUnsubmitted() || log.recorded() < log.commit());
+        return writingState == null
+                && (log.hasUnsubmitted() || (log.secured() < log.commit() && !role.putsOffRecording()));
     }
 
     /** Takes the work that is due. */
@@ -316,6 +326,7 @@ public final class Raft {
                     ? syncedState
                     : new HardState(lineage, term, ballot, trust() == Trust.DAMAGED);
             writingCommit = log.commit();
+            writingSince = now;
             write = new Ready.Write(writingState, writingCommit, log.submit());
             writeWanted = false;
         }

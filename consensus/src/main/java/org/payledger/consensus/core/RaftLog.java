@@ -39,7 +39,7 @@ public final class RaftLog {
     private Membership members;
     private Position checkpoint;
     private long commit;
-    private long recorded;
+    private long secured;
     /** The last entry that has been handed to the disk, and the last that the disk has confirmed. */
     private long submitted;
     private long synced;
@@ -68,7 +68,7 @@ public final class RaftLog {
         submitted = synced;
         evicted = synced;
         this.commit = Math.clamp(commit, checkpoint.index(), synced);
-        recorded = this.commit;
+        secured = this.commit;
     }
 
     public Position base() {
@@ -104,11 +104,12 @@ public final class RaftLog {
     }
 
     /**
-     * The last entry whose commit is on disk. No later one may be applied, or a replica that lost power could take an entry that
-     * it had answered for one that was never committed, and let a leader with another history replace it.
+     * The last entry that may be applied. Either its commit is on disk, or it is {@linkplain Quorum#isSpread spread}. Otherwise, after
+     * one machine has gone back in time, a replica that lost power could take an entry that it had answered for one that was never
+     * committed, and let a leader with another history replace it.
      */
-    public long recorded() {
-        return recorded;
+    public long secured() {
+        return secured;
     }
 
     public long synced() {
@@ -198,8 +199,8 @@ public final class RaftLog {
         commit = Math.max(commit, index);
     }
 
-    void recordedUpTo(long index) {
-        recorded = Math.max(recorded, Math.min(index, commit));
+    void secureUpTo(long index) {
+        secured = Math.max(secured, Math.min(index, commit));
     }
 
     boolean hasUnsubmitted() {

@@ -40,8 +40,9 @@ final class Thrift {
         }
     }
 
-    boolean holdsBack(Progress follower) {
-        return follower.spare && !late && follower.unsentBytes() < SPARE_BYTES;
+    /** @param spreads whether the spares are to get each entry at once. They still get no message without one */
+    boolean holdsBack(Progress follower, boolean spreads) {
+        return follower.spare && !late && follower.unsentBytes() < (spreads ? 1 : SPARE_BYTES);
     }
 
     /** Notes whether anything that has been sent waits for a quorum. */

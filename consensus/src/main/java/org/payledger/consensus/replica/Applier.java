@@ -65,12 +65,12 @@ final class Applier<A> {
     }
 
     boolean hasWork() {
-        return applied < log.recorded() && !waiting && !stalled;
+        return applied < log.secured() && !waiting && !stalled;
     }
 
     /** Whether the entries that are due will probably take a while. */
     boolean isLong() {
-        return hasWork() && log.bytesBetween(applied, log.recorded()) * recentNanos >= LONG_NANOS * recentBytes;
+        return hasWork() && log.bytesBetween(applied, log.secured()) * recentNanos >= LONG_NANOS * recentBytes;
     }
 
     /** From now on, an entry that meets damage stops only the applying of entries, and not the whole replica. */
@@ -149,7 +149,7 @@ final class Applier<A> {
 
     private void load() {
         long from = applied + 1;
-        long to = Math.min(Math.min(log.recorded(), log.evicted()), log.endOfRun(from, LOAD_BYTES));
+        long to = Math.min(Math.min(log.secured(), log.evicted()), log.endOfRun(from, LOAD_BYTES));
         waiting = true;
         jobs.offload(Loop.Workers.URGENT, () -> disk.read(from, to), entries -> {
             Invariant.check(!entries.isEmpty(), "the log keeps what is not applied", from, to);

@@ -1,6 +1,7 @@
 package org.payledger.consensus.replica;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -69,6 +70,12 @@ final class LocalLog implements AppliedLog {
                     ? Jobs.refusal("the replica is not running")
                     : run.reader.read(afterIndex, afterHash, upTo, bytes);
         });
+    }
+
+    @Override
+    public CompletableFuture<List<ByteBuffer>> uncommitted() {
+        Run<?> run = runs.get();
+        return run == null ? CompletableFuture.completedFuture(List.of()) : run.reader.uncommitted();
     }
 
     @Override

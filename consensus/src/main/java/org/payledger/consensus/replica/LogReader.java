@@ -1,6 +1,7 @@
 package org.payledger.consensus.replica;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Optional;
@@ -51,6 +52,22 @@ record LogReader(Loop loop, Jobs jobs, RaftLog log, Log disk, Applier<?> applier
         if (after >= last) return CompletableFuture.completedFuture(Optional.of(List.of()));
         long to = Math.min(last, log.endOfRun(after + 1, bytes));
         return onWorker(() -> Optional.of(disk.read(after + 1, to)));
+    }
+
+    CompletableFuture<List<ByteBuffer>> uncommitted() {
+        long from = log.commit() + 1;
+        long to = log.synced();
+        if (applier.applied() < log.commit() || from > to) return CompletableFuture.completedFuture(List.of());
+        return onWorker(() -> {
+            try {
+                return Optional.of(disk.read(from, to));
+            } catch (Damaged e) {
+                // A new leader may be replacing them, so this is no sign of damage.
+                throw new ConsensusException(String.valueOf(e.getMessage()));
+            }
+        }).thenApply(entries -> entries.orElseThrow().stream()
+                .filter(entry -> entry.kind() == Entry.Kind.DATA.ordinal()).map(entry -> ByteBuffer.wrap(entry.data()))
+                .toList());
     }
 
     /** Entries that the protocol has forgotten. The replica does not need them, so damage only means that they have gone. */

@@ -63,7 +63,7 @@ record Opening(Site site, long nonce, int generation, long nowMicros, long start
         static Plan overruled(Lineage own, RaftLog log, Lineage theirs) {
             return log.last().index() == 0
                     ? new Join(theirs)
-                    : new SetAside(theirs, Retirement.losesCommits(own, log.commit(), theirs));
+                    : new SetAside(theirs, Retirement.losesEntries(own, log.last().index(), theirs));
         }
     }
 

@@ -158,7 +158,7 @@ public final class ReplicaDirectory {
     /**
      * Moves the whole replica to where nothing deletes it, and returns that place.
      *
-     * @param withLoss whether it holds committed entries that the group now lacks
+     * @param withLoss whether it holds entries that may have been acknowledged, and that the group now lacks
      */
     Path setAside(boolean withLoss) throws IOException {
         Disk.createDirectories(setAside);

@@ -14,15 +14,15 @@ import org.slf4j.LoggerFactory;
 
 /** Disposes of the files of a closed replica whose group has moved to other nodes. */
 final class Retirement {
-    private record Held(Lineage lineage, long commit, boolean isEmpty) {}
+    private record Held(Lineage lineage, long last, boolean isEmpty) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(Retirement.class);
 
     private Retirement() {}
 
-    /** Whether a replica knows of commits that a lineage which overrules it may lack. */
-    static boolean losesCommits(Lineage own, long commit, Lineage theirs) {
-        return theirs.forcedQuorums() != own.forcedQuorums() + 1 || commit > theirs.fromIndex();
+    /** Whether a replica has entries that a lineage which overrules it may lack. Its last may have been answered with no record of that. */
+    static boolean losesEntries(Lineage own, long last, Lineage theirs) {
+        return theirs.forcedQuorums() != own.forcedQuorums() + 1 || last > theirs.fromIndex();
     }
 
     /** Call it on the site's loop. */
@@ -50,7 +50,7 @@ final class Retirement {
             if (held != null && other.overrules(held.lineage)) {
                 LOG.warn("A forced quorum has overruled this replica of group {}. Its files are now in {}",
                         site.group(),
-                        site.directory().setAside(losesCommits(held.lineage, held.commit, other)));
+                        site.directory().setAside(losesEntries(held.lineage, held.last, other)));
                 return;
             }
         }
@@ -67,7 +67,7 @@ final class Retirement {
     private static @Nullable Held inspect(Site site) throws IOException {
         if (!site.directory().hasLog()) return null;
         try (ReplicaFiles files = ReplicaFiles.open(site)) {
-            return new Held(files.log().state().lineage(), files.commit(),
+            return new Held(files.log().state().lineage(), files.last().index(),
                     files.last().index() == 0 && !site.directory().hasLeftovers());
         } catch (Damaged _) {
             return new Held(site.directory().lineage(), 0, false);

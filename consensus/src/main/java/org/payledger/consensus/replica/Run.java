@@ -75,7 +75,8 @@ final class Run<A> {
         RaftLog log = files.toRaftLog(() -> Math.min(cacheBytes, machine.logCacheBytes()));
         raft = new Raft(new Raft.Settings(site.self(), site.timing(), site.options().thrifty(),
                 site.roster().replicas() > 1, loop.random(),
-                site.network()::isDown, site.roster()::clusterVersion), disk.state(), log, sure);
+                site.network()::isDown, site.roster()::clusterVersion, () -> !loop.hasTimeToSpare()), disk.state(),
+                log, sure);
         writer = new LogWriter(site, jobs, raft, disk);
         applier = new Applier<>(loop, jobs, log, disk, machine, opened.applied(), this::deferWork);
         reader = new LogReader(loop, jobs, log, disk, applier, lineage, damage);

@@ -24,12 +24,25 @@ class AdversaryTest {
     @ParameterizedTest
     @ValueSource(ints = {3, 5})
     void noScheduleBreaksAnInvariant(int voters) {
+        playSeeds(voters, false);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void norDoesOneWhileSpreadEntriesAreSecured(int voters) {
+        playSeeds(voters, true);
+    }
+
+    private static void playSeeds(int voters, boolean spreads) {
         long first = Long.getLong("seed", 0);
         int seeds = Integer.getInteger("seeds", 500);
         long commits = 0;
         for (long seed = first; seed < first + seeds; seed++) {
             try {
-                commits += new Adversary(seed, voters).play();
+                var adversary = new Adversary(seed, voters);
+                if (spreads) adversary.group.clusterVersion = Shortcut.VERSION;
+                adversary.group.busy = seed % 4 == 0;
+                commits += adversary.play();
             } catch (AssertionError | RuntimeException e) {
                 throw new AssertionError("seed " + seed + " of " + voters + " voters: " + e.getMessage(), e);
             }

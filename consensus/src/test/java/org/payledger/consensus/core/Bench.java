@@ -2,6 +2,7 @@ package org.payledger.consensus.core;
 
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -33,6 +34,7 @@ final class Bench {
     final Invariants invariants = new Invariants();
     final Image founded;
     int readsServed;
+    boolean busy;
     int clusterVersion = Membership.VERSION_OF_STANDING;
 
     private final SplittableRandom random;
@@ -40,6 +42,8 @@ final class Bench {
     private final Map<Integer, Raft> rafts = new TreeMap<>();
     private final Map<Integer, Image> disks = new TreeMap<>();
     private final Map<Integer, Ready.Write> writes = new TreeMap<>();
+    private final Map<Integer, Set<Position>> everSynced = new TreeMap<>();
+    private final Set<Position> recorded = new HashSet<>();
     private final List<Read> reads = new ArrayList<>();
 
     /** Founds a group on the first nodes, which are sure. The others have empty disks. */
@@ -79,7 +83,7 @@ final class Bench {
         rafts.put(node,
                 new Raft(
                         new Raft.Settings(node, TIMING, thrifty, false, random.split(), _ -> false,
-                                () -> clusterVersion),
+                                () -> clusterVersion, () -> busy),
                         disk.state, log,
                         sure));
         flush(node);
@@ -93,6 +97,10 @@ final class Bench {
         if (!write.entries().isEmpty()) entries.removeIf(entry -> entry.index() >= write.entries().getFirst().index());
         entries.addAll(write.entries());
         disks.put(node, new Image(write.state(), write.commit(), entries));
+        for (Entry entry : entries) {
+            everSynced.computeIfAbsent(node, _ -> new HashSet<>()).add(entry.position());
+            if (entry.index() <= write.commit()) recorded.add(entry.position());
+        }
         raft(node).written();
         flush(node);
         return true;
@@ -181,6 +189,17 @@ final class Bench {
         return letter.message instanceof Message.Vote || letter.message instanceof Message.VoteRequest;
     }
 
+    /** Whatever a replica may apply has been recorded as committed on some disk, or synced by a majority and one more. */
+    private void checkSecured(int node) {
+        RaftLog log = raft(node).log;
+        Position last = log.at(log.secured());
+        if (last.index() <= disk(node).commit || recorded.contains(last)) return;
+        long holders = log.membersAt(last.index()).voters().stream()
+                .filter(voter -> everSynced.getOrDefault(voter, Set.of()).contains(last)).count();
+        if (holders <= log.membersAt(last.index()).voters().size() / 2 + 1)
+            throw new AssertionError("Secured entries is broken on node " + node);
+    }
+
     private void flush(int node) {
         Raft raft = raft(node);
         raft.allowUnsureVotes();
@@ -188,6 +207,7 @@ final class Bench {
         ready.messages().forEach(send -> pending.add(new Letter(node, send.to(), send.message())));
         if (ready.write() != null) writes.put(node, ready.write());
         invariants.check(raft);
+        checkSecured(node);
         reads.removeIf(read -> {
             if (!read.leader.equals(raft.leadership()) || read.round > read.leader.confirmedRound()) return false;
             if (read.index < read.committedBefore) throw new AssertionError("Fresh reads is broken on node " + node);

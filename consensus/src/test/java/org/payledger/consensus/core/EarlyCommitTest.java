@@ -67,7 +67,8 @@ class EarlyCommitTest {
         long entry = proposeFor(B);
         syncAndTell(B, B);
         Position last = group.raft(B).log.last();
-        group.deliver(new Bench.Letter(C, B, new Message.Append(9, 1, false, entry - 1, last, List.of(), null, entry)));
+        group.deliver(
+                new Bench.Letter(C, B, new Message.Append(9, 1, false, entry - 1, last, List.of(), null, entry, null)));
         group.sync(B);
         assertThat(group.raft(B).log.commit()).isLessThan(entry);
     }

@@ -23,6 +23,12 @@ class SimulationTest {
         runSeeds(size, Storm::withLogRoom);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void theSameWhileEntriesAreAnsweredAfterOneFsync(int size) {
+        runSeeds(size, Storm::withOneFsync);
+    }
+
     private static void runSeeds(int size, UnaryOperator<Storm> kind) {
         long first = Long.getLong("seed", 0);
         for (long seed = first; seed < first + Integer.getInteger("seeds", 60); seed++) {

@@ -65,6 +65,13 @@ final class Storm {
         return this;
     }
 
+    /** Lets leaders answer for entries that are spread. Disks are slower than the network, so that they try to. */
+    Storm withOneFsync() {
+        group.version = 8;
+        group.simulation.network().setDelay(Duration.ofNanos(random.nextLong(20_000, 300_000)));
+        return this;
+    }
+
     /** Returns a hash of all that happened. */
     long run() {
         IntStream.range(0, machines).forEach(group::start);

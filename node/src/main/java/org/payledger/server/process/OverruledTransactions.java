@@ -117,12 +117,7 @@ final class OverruledTransactions {
             Path checkpoint = old.checkpoint();
             if (checkpoint != null) store.restore(checkpoint);
             var shard = new Shard(number, maps.current().rules(), maps.current().genesis(), store);
-            old.replay(entry -> {
-                Batch batch = Batch.decode(entry);
-                batch.beginOn(shard);
-                batch.frames().forEach(frame -> shard.apply(frame.calls(), false, frame.id()));
-                shard.end();
-            });
+            old.replay(entry -> Batch.decode(entry).replayOn(shard));
             return store;
         } catch (IOException | RuntimeException e) {
             store.close();

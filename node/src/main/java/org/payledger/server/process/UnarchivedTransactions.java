@@ -1,21 +1,27 @@
 package org.payledger.server.process;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.payledger.ledger.model.Ids;
+import org.payledger.ledger.shard.Shard;
+import org.payledger.ledger.shard.state.Overlay;
+import org.payledger.ledger.store.StoreReader;
 import org.payledger.runtime.Loop;
 import org.payledger.server.cluster.Maps;
 import org.payledger.server.config.NodeDirectory;
 import org.payledger.server.host.Hosts;
 import org.payledger.server.host.ShardHost;
+import org.payledger.server.host.log.Batch;
 import org.payledger.server.shipping.Archiver;
 import org.payledger.server.shipping.Volumes;
 import org.payledger.storage.StoreView;
@@ -25,6 +31,8 @@ import org.slf4j.LoggerFactory;
 
 /** Once a restore has taken this cluster's place, lists the transactions that the restored one lacks. It belongs to one loop. */
 final class UnarchivedTransactions {
+    private record Extent(long lastPosition, int uncommittedEntries) {}
+
     private static final Logger LOG = LoggerFactory.getLogger(UnarchivedTransactions.class);
     /** The file with the time after which the lists begin. */
     private static final String ARCHIVE_END = "archive-end";
@@ -35,8 +43,8 @@ final class UnarchivedTransactions {
     private final Hosts hosts;
     private final Volumes volumes;
     private final Archiver archiver;
-    /** Where each shard's journal ended when it was listed. It grows while a replica replays its log. */
-    private final Map<Integer, Long> listed = new ConcurrentHashMap<>();
+    /** Where each shard ended when it was listed. That moves while a replica replays its log. */
+    private final Map<Integer, Extent> listed = new ConcurrentHashMap<>();
     private volatile long listedAfterMicros = -1;
 
     UnarchivedTransactions(Loop loop, NodeDirectory directory, Maps maps, Hosts hosts, Volumes volumes,
@@ -54,30 +62,50 @@ final class UnarchivedTransactions {
             CompletableFuture<Boolean> all = CompletableFuture.completedFuture(false);
             if (reach.isEmpty()) return all;
             for (ShardHost host : hosts.all()) {
-                all = all.exceptionally(_ -> false).thenCompose(_ -> host.staleView()).thenComposeAsync(
-                        view -> loop.offload(Loop.Workers.BACKGROUND,
-                                () -> list(host.number(), view, reach.getAsLong())),
-                        loop);
+                all = all.exceptionally(_ -> false).thenCompose(_ -> host.stale())
+                        .thenCompose(stale -> stale.uncommitted().thenComposeAsync(
+                                entries -> loop.offload(Loop.Workers.BACKGROUND,
+                                        () -> list(host.number(), stale.view(), entries, reach.getAsLong())),
+                                loop).whenComplete((_, _) -> stale.view().close()));
             }
             return all;
         }, loop);
     }
 
-    private boolean list(int shard, StoreView view, long afterMicros) throws IOException {
-        try (view) {
-            dropListsOfOtherTakeovers(afterMicros);
-            if (listed.getOrDefault(shard, 0L) == view.lastPosition()) return false;
-            var list = new TransactionList(view, shard, new Ids(maps.current().rules()), volumes);
-            long archived = list.lastUpTo(afterMicros);
-            if (archived < view.lastPosition()) {
-                Disk.createDirectories(folder);
-                Disk.replace(folder.resolve(ARCHIVE_END), noteOf(afterMicros));
-                LOG.warn("The transactions of shard {} that the restored cluster lacks are listed in {}", shard,
-                        list.write(archived, folder.resolve("shard-" + shard + ".jsonl")));
-            }
-            listed.put(shard, view.lastPosition());
-            return true;
-        }
+    /**
+     * An entry may be answered before any disk records its commit, and no election commits it now. What such entries would do gets
+     * a list of its own, or a deposed leader's could be the longest.
+     */
+    private boolean list(int shard, StoreView view, List<ByteBuffer> uncommitted, long afterMicros) throws IOException {
+        dropListsOfOtherTakeovers(afterMicros);
+        var extent = new Extent(view.lastPosition(), uncommitted.size());
+        if (extent.equals(listed.get(shard))) return false;
+        write(shard, view, 0, afterMicros, "shard-" + shard + ".jsonl");
+        String name = "uncommitted-" + shard + ".jsonl";
+        if (uncommitted.isEmpty()
+                || !write(shard, replayed(shard, view, uncommitted), view.lastPosition(), afterMicros, name))
+            Files.deleteIfExists(folder.resolve(name));
+        listed.put(shard, extent);
+        return true;
+    }
+
+    private StoreReader replayed(int number, StoreView view, List<ByteBuffer> entries) {
+        var rows = new Overlay(view);
+        var shard = new Shard(number, maps.current().rules(), maps.current().genesis(), rows);
+        entries.forEach(entry -> Batch.decode(entry).replayOn(shard));
+        return rows;
+    }
+
+    /** Lists the transactions that follow both a position and a time, and says whether there are any. */
+    private boolean write(int shard, StoreReader store, long after, long afterMicros, String name) throws IOException {
+        var list = new TransactionList(store, shard, new Ids(maps.current().rules()), volumes);
+        long archived = Math.max(after, list.lastUpTo(afterMicros));
+        if (archived >= store.lastPosition()) return false;
+        Disk.createDirectories(folder);
+        Disk.replace(folder.resolve(ARCHIVE_END), noteOf(afterMicros));
+        LOG.warn("Transactions of shard {} that the restored cluster lacks are listed in {}", shard,
+                list.write(archived, folder.resolve(name)));
+        return true;
     }
 
     /** A takeover that was given up lacked transactions that a later one has, and an operator would enter those again. */
@@ -86,7 +114,7 @@ final class UnarchivedTransactions {
         Path note = folder.resolve(ARCHIVE_END);
         if (Files.exists(note) && !Arrays.equals(Disk.read(note), noteOf(afterMicros))) {
             for (Path file : Disk.list(folder)) {
-                if (file.getFileName().toString().matches("shard-\\d+\\.jsonl")) Files.delete(file);
+                if (file.getFileName().toString().matches("(shard|uncommitted)-\\d+\\.jsonl")) Files.delete(file);
             }
             Disk.sync(folder);
             Files.delete(note);

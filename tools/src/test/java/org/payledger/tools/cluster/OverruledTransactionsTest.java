@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -126,6 +127,43 @@ class OverruledTransactionsTest {
 
             Path list = cluster.nodes().directory(0).data().resolve("taken-over/shard-0.jsonl");
             assertThat(linesOf(list)).singleElement().asString().contains(lost);
+        }
+    }
+
+    /** The last answer usually comes before any disk records its commit. */
+    @Test
+    void threeNodesThatDiedAsTheyAnsweredListThatAnswer(@TempDir Path dir) throws Exception {
+        Path archive = dir.resolve("archive");
+        Path away = dir.resolve("away");
+        int port = LocalCluster.freePorts(6);
+        TestCluster.command("init", "--dir", dir.resolve("old").toString(), "--shards", "1", "--archive",
+                archive.toString(), "127.0.0.1:" + port, "127.0.0.1:" + (port + 2), "127.0.0.1:" + (port + 4));
+        try (var cluster = TestCluster.start(dir.resolve("old"))) {
+            LocalCluster nodes = cluster.nodes();
+            LedgerClient ledger = cluster.client().build();
+            ledger.createAccount(NewAccount.customer("ann", "USD", 70_000)).join().orThrow();
+            for (int kept = 0; kept < 100; kept++)
+                payOut(ledger, "kept-" + kept);
+            awaitArchive(cluster, ledger);
+            Files.move(archive, away);
+            String lost = payOut(ledger, "lost");
+            nodes.nodes().forEach(node -> nodes.process(node).destroyForcibly());
+            nodes.nodes().forEach(nodes::kill);
+            Disk.deleteTree(archive);
+            Files.move(away, archive);
+            assertThat(takeOver(dir, archive).status()).isZero();
+
+            List<Path> lists = new ArrayList<>();
+            for (int node : nodes.nodes()) {
+                nodes.start(node);
+                for (String name : List.of("shard-0.jsonl", "uncommitted-0.jsonl"))
+                    lists.add(nodes.directory(node).data().resolve("taken-over").resolve(name));
+            }
+
+            for (int left = 600; left > 0 && lists.stream().noneMatch(Files::exists); left--)
+                Thread.sleep(100);
+            Path list = lists.stream().filter(Files::exists).findFirst().orElseThrow();
+            assertThat(Files.readAllLines(list)).singleElement().asString().contains(lost);
         }
     }
 

@@ -71,6 +71,13 @@ public record Batch(RuleVersion rules, long clockMicros, long doubtedMicros, @Nu
         shard.begin(rules, clockMicros, stopwatch, forcedQuorums);
     }
 
+    /** Applies the whole entry, where nobody waits for its replies. */
+    public void replayOn(Shard shard) {
+        beginOn(shard);
+        frames.forEach(frame -> shard.apply(frame.calls(), false, frame.id()));
+        shard.end();
+    }
+
     public static Batch decode(ByteBuffer entry) {
         byte format = entry.get();
         if (format > FORMAT) throw new LaterFormat("a log entry of format " + format);

@@ -1,0 +1,153 @@
+package org.payledger.consensus.replica;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.consensus.ReplicaStatus.Phase;
+import org.payledger.simulator.disk.SimulatedDisk.Snapshot;
+
+/** Whole replicas that answer after one fsync, where they can. Times are the simulation's. */
+class OneFsyncTest {
+    private static final int SEEDS = Integer.getInteger("seeds", 25);
+
+    /** One machine goes back to before the last answer, as others lose power. Whatever the rest then do, that answer stands or is kept. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void aMachineThatGoesBackLosesNothingSilently(int size) {
+        int kept = 0;
+        for (int seed = 0; seed < SEEDS; seed++) {
+            if (survivesATracelessRestore(warm(seed, size, 8), false)) kept++;
+            survivesATracelessRestore(warm(seed, size, 8), true);
+        }
+        assertThat(kept).as("answers that stood while all were healthy").isGreaterThan(SEEDS * 3 / 4);
+    }
+
+    @Test
+    void anEntryThatOnlyALeaderSyncedIsDroppedWithNoAlarm() {
+        Group group = warm(1, 3, 8);
+        int leader = group.leader();
+        group.followers().forEach(node -> group.simulation.network().cut(leader, node));
+        group.propose(leader, 0);
+        group.runFor(50);
+        group.losePower(leader);
+        group.simulation.network().heal();
+        group.write(1);
+        group.start(leader);
+        group.awaitAgreement();
+        group.runFor(2_000);
+        assertThat(group.status(leader).problem()).isNull();
+    }
+
+    @Test
+    void anAnswerThatNoDiskRecordsIsAmongTheUncommittedEntries() {
+        Group group = warm(1, 3, 8);
+        int leader = group.leader();
+        group.write(1);
+        String line = group.node(leader).diary().lines().getLast();
+        group.losePower(0, 1, 2);
+        group.start(leader);
+        group.runFor(1_000);
+        assertThat(group.node(leader).diary().lines()).doesNotContain(line);
+        var entries = CompletableFuture.completedFuture(group.replica(leader).appliedLog())
+                .thenComposeAsync(log -> log.uncommitted(), group.node(leader).loop());
+        assertThat(group.await(entries)).map(entry -> StandardCharsets.UTF_8.decode(entry).toString())
+                .containsExactly(line);
+    }
+
+    @Test
+    void nearReplicasAnswerSooner() {
+        assertThat(ratioOfWaits(_ -> {})).isLessThan(0.8);
+    }
+
+    @Test
+    void aFarThirdSlowsNothing() {
+        assertThat(ratioOfWaits(group -> {
+            int far = group.followers().getLast();
+            group.simulation.network()
+                    .setDistances((from, to) -> from == far || to == far ? MILLISECONDS.toNanos(30) : 0);
+        })).isLessThan(1.05);
+    }
+
+    @Test
+    void aSlowDiskOnTheThirdSlowsNothing() {
+        assertThat(ratioOfWaits(group -> group.machine(group.followers().getLast()).setDiskDelay(Duration.ofMillis(8))))
+                .isLessThan(1.05);
+    }
+
+    @Test
+    void aDeadThirdSlowsNothing() {
+        assertThat(ratioOfWaits(group -> group.kill(group.followers().getLast()))).isLessThan(1.05);
+    }
+
+    /** How long some writes in turn take, as a share of what they take at the version before. */
+    private static double ratioOfWaits(Consumer<Group> change) {
+        double[] nanos = new double[2];
+        for (int i = 0; i < 2; i++) {
+            Group group = warm(1, 3, 7 + i);
+            change.accept(group);
+            long start = group.scheduler.nowNanos();
+            group.write(2_000);
+            nanos[i] = (double) (group.scheduler.nowNanos() - start);
+        }
+        return nanos[1] / nanos[0];
+    }
+
+    /** Returns whether the answer stood. If not, a replica that returns has halted with it. */
+    private static boolean survivesATracelessRestore(Group group, boolean restAreCutOff) {
+        int leader = group.leader();
+        int majority = group.hint.size() / 2 + 1;
+        List<Integer> followers = group.replica(leader).promptFollowers();
+        List<Integer> first = Stream
+                .concat(Stream.of(leader), followers.stream().limit(majority - 1)).toList();
+        if (restAreCutOff) {
+            for (int behind : followers.subList(majority - 1, followers.size()))
+                first.forEach(node -> group.simulation.network().cut(behind, node));
+        }
+        int restored = first.get(group.random.nextInt(majority));
+        Snapshot disk = group.machine(restored).disk().snapshot();
+        Snapshot memory = group.machine(restored).memory().snapshot();
+        group.write(1);
+        String line = group.node(leader).diary().lines().getLast();
+        group.await("a majority's opinions",
+                () -> first.stream().allMatch(node -> group.node(node).diary().lines().contains(line)));
+
+        List<Integer> dead = first.stream().filter(node -> node != restored).toList();
+        dead.forEach(group::losePower);
+        group.kill(restored);
+        group.checks = false;
+        group.machine(restored).disk().rewind(disk);
+        group.machine(restored).memory().rewind(memory);
+        group.start(restored);
+        group.simulation.network().heal();
+        group.runFor(2_000);
+        dead.forEach(group::start);
+        group.write(1);
+        group.runFor(2_000);
+        boolean stands = group.node(group.leader()).diary().lines().contains(line);
+        assertThat(stands || dead.stream().anyMatch(node -> group.status(node).phase() == Phase.HALTED))
+                .as("the answer stands, or a replica has halted").isTrue();
+        return stands;
+    }
+
+    private static Group warm(long seed, int size, int version) {
+        Group group = new Group(seed, size);
+        group.version = version;
+        group.thrifty = true;
+        group.hastened = size / 2;
+        group.simulation.network().setDelay(Duration.ofNanos(MICROSECONDS.toNanos(50)));
+        group.hint.forEach(node -> group.machine(node).setDiskDelay(Duration.ofMillis(1)));
+        group.startAll();
+        group.write(300);
+        return group;
+    }
+}
