@@ -23,6 +23,13 @@ nothing listened until a node had caught up, and `peer_secret` named things that
 The register of spare admin keys was named by the peer secret too. After a rotation, a forced quorum of shard 0 would have found no spare key. The
 cluster's id names it now, the old name is still read, and a node copies the keys over as soon as a rotation begins.
 
+## Tried once by hand
+
+A node ran from the image's files as user 7400, with those files, its settings and its secrets on read-only mounts. A node of 0.7.0 whose peers were dead was
+stopped and started at once on this release, and came back sure. After a stop of 6 s, it came back unsure.
+
 ## What could not be tested
+
+The cost to a payment was not benchmarked. It gains at most one reading of the clock, three fields and a few comparisons. The meters are read only for a scrape.
 
 No container runtime or registry was available, so the base image has never been pulled. [The guide](../docs/operating/kubernetes.md#what-has-been-tested) has the whole list.
