@@ -48,3 +48,4 @@ By a profile of the loops, applying entries is 18% of a leader's, and system cal
 1. At the brief's size, what do the machines do with their time, and why are the slowest payments slow? One machine cannot answer that, since its packets are nearly free and its cores do not stall apart.
 2. Which of the waits on a payment's way can go, and does it help if clients spare a slow gateway node? A trial build changes its rules every five seconds, on 24 machines.
 3. The hosts were too uneven for that. Do steps of two seconds, compared in pairs, tell the rules apart, and do the heavy roles now leave the slow machines?
+4. After all 24 machines lose power at the peak, with 60 million accounts, when do they answer, and when is the backlog clear? Only separate machines lose unsynced writes.
