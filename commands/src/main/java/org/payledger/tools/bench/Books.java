@@ -39,6 +39,13 @@ final class Books {
                 Math.abs(change));
     }
 
+    /** Adds what other books have for an account. Call it while no thread writes. */
+    void include(int account, Range change) {
+        sent(0, account, change.least());
+        acknowledged(0, account, change.least());
+        sent(0, account, change.most() - change.least());
+    }
+
     /** A read that the compiler may not leave out. */
     void fetch(int stripe, int account) {
         stripes[stripe].getOpaque(account * TOTALS + DEBITS_SENT);

@@ -122,19 +122,17 @@ final class Population {
                 partial && !isCustomer(account) ? Long.MAX_VALUE : opening(account) + change.most());
     }
 
-    /** What was acknowledged for each account that is not a customer's. */
-    List<Long> sharedChanges() {
-        return IntStream.range(0, index(size())).mapToObj(sharedBooks::beginRead)
-                .map(total -> total.credits() - total.debits()).toList();
+    /** What was added to each account that is not a customer's. Only a request that was given up makes that a range. */
+    List<Books.Range> sharedChanges() {
+        return IntStream.range(0, index(size()))
+                .mapToObj(account -> sharedBooks.endRead(account, sharedBooks.beginRead(account))).toList();
     }
 
     /** Books the {@link #sharedChanges} of all other generators. Call it while no loop is sending. */
-    void complete(List<List<Long>> others) {
-        for (List<Long> changes : others) {
-            for (int account = 0; account < index(size()); account++) {
-                sharedBooks.sent(0, account, changes.get(account));
-                sharedBooks.acknowledged(0, account, changes.get(account));
-            }
+    void complete(List<List<Books.Range>> others) {
+        for (List<Books.Range> changes : others) {
+            for (int account = 0; account < index(size()); account++)
+                sharedBooks.include(account, changes.get(account));
         }
         partial = false;
     }

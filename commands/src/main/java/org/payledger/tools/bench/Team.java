@@ -32,7 +32,8 @@ final class Team {
      *
      * @param changes what it added to each merchant, and then to the fee and dispute accounts
      */
-    record Share(List<Tally.Written> steps, List<Long> changes, long balancesChecked, Mismatches.Written mismatches) {}
+    record Share(List<Tally.Written> steps, List<Books.Range> changes, long balancesChecked,
+            Mismatches.Written mismatches) {}
 
     /** @param nonce makes a second run under the same name fail, where it would find the notes of the first */
     private record Ready(UUID nonce, String plan) {}

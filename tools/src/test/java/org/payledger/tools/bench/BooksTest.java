@@ -26,4 +26,20 @@ class BooksTest {
         books.sent(1, 1, -30);
         assertThat(books.endRead(1, start)).isEqualTo(new Books.Range(-30, 100));
     }
+
+    @Test
+    void anotherGeneratorsUnansweredRequestsWidenTheRangeAsOwnOnesDo() {
+        var other = new Books(1, 1);
+        other.sent(0, 0, 100);
+        other.acknowledged(0, 0, 100);
+        other.sent(0, 0, 30);
+        other.sent(0, 0, -7);
+        var own = new Books(1, 1);
+        own.sent(0, 0, 1000);
+        own.acknowledged(0, 0, 1000);
+
+        own.include(0, other.endRead(0, other.beginRead(0)));
+
+        assertThat(own.endRead(0, own.beginRead(0))).isEqualTo(new Books.Range(1093, 1130));
+    }
 }
