@@ -41,9 +41,9 @@ The model found a silent loss in 18 steps until it had that fact, which `SpreadT
 
 ## Results
 
-One build with [switches](trials/one-fsync/switches.patch) ran the mix through the client on the benchmark machine, in steps of 3 or 4 s, in reverse order in the second of three runs. Every answer and final balance was checked. Times are in ms.
+The first form, in which any loop under 70% busy tried to spread, with [switches](trials/one-fsync/switches.patch), ran the mix through the client on the benchmark machine, in steps of 3 or 4 s, in reverse order in the second of three runs. Every answer and final balance was checked. Times are in ms.
 
-| Load | Always recording | As built |
+| Load | Always recording | First form |
 |---|---|---|
 | 25,000 a second: median | 9.6/8.5/8.9 | **7.2/6.9/7.2** |
 | CPU for a payment, µs | 315/267/287 | 305/297/309 |
@@ -55,12 +55,43 @@ One build with [switches](trials/one-fsync/switches.patch) ran the mix through t
 | One-core nodes, 30,000 a second: median | 26/22/30 | 47/22/39 |
 
 The goals of 4.5 and 3 ms are missed. The one-core nodes had run for under a minute, and spread entries for at most a quarter of the time. At 30,000 they gave 49/32/18 when made to spread, so those runs show neither a gain nor the absence of a loss.
-On one-core nodes of a crowded machine at 15,000 a second, the median was 3.6/3.8/3.4 with no spreading, 4.1/5.6/3.9 as built, and 7.3/8.0/7.4 when made to spread. So the limit on load is needed, and may be too high.
+On one-core nodes of a crowded machine at 15,000 a second, the median was 3.6/3.8/3.4 with no spreading, 4.1/5.6/3.9 in the first form, and 7.3/8.0/7.4 when made to spread.
 Followers that apply at the commit, with no gates, gave 6.4/6.8/6.9 at 25,000, so the round trip costs 0.1 to 0.8 ms here. Between zones it costs more, and the shortcut may never be taken.
+
+## Small nodes do not spread
+
+Three one-core nodes then took turns at always recording and always spreading, in four rounds of 3 s at each rate, through the client. The machine had more work than cores, so the payments' medians
+ranged from 12 to 391 ms and decide nothing. These are the means of the leader's own times, in ms, with each sample cut off at 5.
+
+| Payments a second | 1,000 | 4,000 | 10,000 | 18,000 |
+|---|---|---|---|---|
+| Recording: from logging an entry to securing it; then to its confirmation | 4.1; 1.1 | 3.6; 1.2 | 4.2; 1.6 | 4.3; 1.9 |
+| Spreading | 3.8; 1.6 | 3.5; 1.7 | 4.6; 2.6 | 4.5; 2.6 |
+| The loop's load while spreading | 42% | 50% | 54% | 57% |
+
+Spreading was slower at every rate, and always below the limit of 70%. The extra round trip waits for two busy cores, and each fsync took 9 to 35% longer. No sitting has shown a gain on one core, and two have shown a loss.
+A loop's load also misses what its packets cost the machine. So **only a loop that runs nothing but replicas spreads,** which takes a node of six cores, and only while it is under 70% busy and waits for a core less than 12% of the time.
+That last limit lies above the 2 to 8% [of a half-idle machine](life-of-a-payment.md), and was not timed itself. Nodes of two to five cores, and quiet one-core nodes with slow disks, might gain, and were not tried.
+
+## What stands before 4.5 ms
+
+[Earlier trials](life-of-a-payment.md#taking-out-the-waits-that-are-left) put 0.8 ms of the median on waking replicas' loops and 0.6 ms on rests, which are taken because Linux counts each waking as a wait for a core.
+Spreading adds wakings, so polling should now gain more. [A patch](trials/one-fsync/polling.patch) has a loop with time to spare poll for up to 600 µs while most of its waits are that short.
+**It has not been timed, so it is not in the product.** The one benchmark run for it outlasted its time limit, and printed nothing.
+
+[A second patch](trials/one-fsync/stages.patch) on top of it times each stage of an entry, and has switches: `z` never spreads, `u` always does, `S` never polls, `N` and `M` drop the rests of replicas' and callers' loops, `w` has the disk's worker poll too,
+and `o` logs a second entry 350 µs after the first. [`turns.py`](trials/one-fsync/turns.py) compares them:
+
+```sh
+turns.py many '--rate 130000 :: 30 1 -' '--rate 25000 :: 8 4 zS S - NM NMw NMo' '--rate 200000 :: 8 3 S -'
+```
 
 ## Checks
 
 A tester, a model, found nothing wrong with it in 36 minutes on real processes. It also shifted a test's schedule into [an older flaw](bugs/copy-lists-without-a-missing-account.md), which is fixed.
+
+Of 120 seeds of losses and 120 of restores, one stalled. In it a survivor of shard 0 lacked an earlier forced quorum, and the claim of an order that came to nothing had stopped shard 1, which remembered that quorum.
+Every order for shard 1 was rightly declined with the advice to restore. But shard 0 could list no stranded slots without shard 1, and the simulation accepts a stall only with that listing. That is open.
 
 ## One more entry in flight
 

@@ -20,7 +20,7 @@ final class Pace {
     private static final int SAVED_TURNS = 2;
     /** A loop that waits for a core for this share of the time is on a full machine. */
     private static final double CROWDED = 0.05;
-    private static final double SPARE_LOAD = 0.6;
+    private static final double SPARE_LOAD = 0.7;
     /** Linux counts each waking as a wait, which comes to as much as 8% on a half-idle machine. */
     private static final double SPARE_WAITING = 0.12;
 
