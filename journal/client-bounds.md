@@ -37,7 +37,7 @@ had about 1,200 threads and 1.8 million resends before it, and 35 threads and 0.
 | What | Bound | At the bound |
 |---|---|---|
 | Pending calls, which are all that any queue holds | `maxPending` of each kind. While calls keep coming beyond that, as many as end in a second, or 5,000 | The call is not sent. A write is `Unknown` at once, and a look-up fails as retryable. |
-| Unanswered calls on a stream | 512, and what its node has served in the last half second | The rest wait in the client, oldest first. |
+| Unanswered calls on a stream | 512, and what its node has served in the last half second | The rest wait in the client, [oldest first](recovering-in-order.md). |
 | Calls on a stream that its node has yet to reach | 1 MB | The rest wait in the client. |
 | Resends | One for each call that the ledger settles, and 1,000 a second. Up to 10,000 are saved up. | A retry waits its turn, until its deadline. A silent node's calls are not copied. |
 | Threads that run callbacks | One for each core, up to 16. While slow callbacks keep others waiting, up to 256. | Callbacks wait their turn. Each second in which none begins adds a thread, since those that run may be waiting for those that cannot. |

@@ -73,7 +73,6 @@ final class Stream {
     private volatile long answeredNanos = System.nanoTime();
     private volatile boolean connected;
     private volatile boolean opened;
-    private volatile boolean retired;
     private volatile boolean silent;
     /** Whether its latest answers were all 503. */
     private volatile boolean unavailable;
@@ -166,19 +165,6 @@ final class Stream {
         return attempts.count() - attempts.stuck() >= window.size();
     }
 
-    void easeIn() {
-        window.easeIn(System.nanoTime());
-    }
-
-    boolean hasItsShare() {
-        return load() >= window.share();
-    }
-
-    /** Whether it was closed only because it was not needed. */
-    boolean isRetired() {
-        return retired;
-    }
-
     /** What its node last said of the slots that it leads. */
     JsonNode routes() {
         return routes;
@@ -230,9 +216,7 @@ final class Stream {
 
     /** Closes it if it has no calls. */
     void retire() {
-        if (load() > 0 || isClosed()) return;
-        retired = true;
-        close(closing());
+        if (load() == 0) close(closing());
     }
 
     private Reply closing() {

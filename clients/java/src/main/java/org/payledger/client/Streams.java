@@ -74,8 +74,6 @@ final class Streams {
         Stream stream;
         /** Its last stream never opened, so the next one takes no other's place until it has. */
         boolean doubted;
-        /** Its last stream was lost or never opened, so its node may have restarted. */
-        boolean interrupted;
         long restNanos = FIRST_REST_NANOS;
         long restUntilNanos = System.nanoTime();
         long triedNanos = restUntilNanos;
@@ -200,7 +198,7 @@ final class Streams {
         // If all are silent, the leading region has probably been lost, and the next is being elected.
         long place = !stream.isFar() ? (stream.isSilent() ? 3 : 0) : stream.isSuccessor() ? 1 : 2;
         return (stream.isSilent() ? SILENT : 0) + place * FAR + (stream.isFull() ? FULL : 0)
-                + (stream.node.equals(errand.lastNode()) || stream.hasItsShare() ? FAILED_LAST : 0);
+                + (stream.node.equals(errand.lastNode()) ? FAILED_LAST : 0);
     }
 
     /** A tick that throws, as for want of a thread, must not be the last, since no call on a stream would time out again. */
@@ -393,7 +391,6 @@ final class Streams {
             if (!stream.isClosed()) return stream;
             lane.stream = null;
             lane.doubted = !stream.hasOpened();
-            lane.interrupted = lane.doubted || !stream.isRetired();
             // A URL that connects but gives no stream is probably a gateway that never will, so it is asked ever less.
             lane.restNanos = stream.hasConnected() && !offered
                     ? Math.min(LONGEST_REST_NANOS, 2 * lane.restNanos)
@@ -404,7 +401,6 @@ final class Streams {
         if (keep && mayOpen(lane)) {
             Stream fresh = new Stream(lane.node, transport, this::arrange, () -> transport.nodes().fail(lane.node),
                     this::sendBacklog);
-            if (lane.interrupted && !destinations.streams().isEmpty()) fresh.easeIn();
             lane.triedNanos = System.nanoTime();
             lane.stream = fresh;
             fresh.start(authorization);

@@ -9,16 +9,10 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>While the node serves nothing, each call that it puts off keeps its place for that half second. A backlog then waits out
  * an outage in order, and is not refused call by call.
- *
- * <p>A node that has come back may run code that is not compiled yet. It is <b>eased in</b>: other nodes are preferred while it has
- * more than a few calls, and that number grows with what it has served. So its slow first seconds delay few calls.
  */
 final class Window {
     static final int LEAST = 512;
     private static final long HORIZON_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-    private static final int FEW = 2;
-    private static final int SERVED_FOR_ONE_MORE = 500;
-    private static final long EASING_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     private double served;
     /** Only those since it last served one. */
@@ -27,9 +21,6 @@ final class Window {
     private long distanceNanos = Long.MAX_VALUE;
     private long agedNanos;
     private volatile int size = LEAST;
-    private long servedInAll;
-    private long easedInNanos;
-    private volatile int share = Integer.MAX_VALUE;
 
     Window(long nowNanos) {
         agedNanos = nowNanos;
@@ -39,19 +30,8 @@ final class Window {
         return size;
     }
 
-    /** How many calls it should have at most, while another stream has room. */
-    int share() {
-        return share;
-    }
-
-    synchronized void easeIn(long nowNanos) {
-        easedInNanos = nowNanos + EASING_NANOS;
-        share = FEW;
-    }
-
     synchronized void countServed(int calls) {
         served += calls;
-        servedInAll += calls;
         putOff = 0;
         resize();
     }
@@ -64,8 +44,6 @@ final class Window {
 
     private void resize() {
         size = LEAST + (int) (served - putOff);
-        if (share != Integer.MAX_VALUE)
-            share = agedNanos - easedInNanos < 0 ? FEW + (int) (servedInAll / SERVED_FOR_ONE_MORE) : Integer.MAX_VALUE;
     }
 
     synchronized void noteRoundTrip(long nanos) {

@@ -127,24 +127,6 @@ class StreamsTest {
     }
 
     @Test
-    void aNodeThatIsBackGetsFewCallsAtOnceUntilItHasServedMany() {
-        openStreams();
-        StreamingNode back = nodes.get(0);
-        back.script = line -> {
-            throw new IllegalStateException("this ends the stream");
-        };
-        for (int round = 0; back.lines.isEmpty(); round++)
-            transferAll("lost-" + round + "-", 10);
-        back.script = line -> applied(key(line));
-        back.lines.clear();
-        openStreams();
-
-        back.script = line -> null;
-        transferAll("k", 600);
-        assertThat(back.lines).hasSizeLessThan(20);
-    }
-
-    @Test
     void aNodeThatCallsItselfSlowGetsCallsOnlyIfNoOtherAnswers() {
         openStreams();
         nodes.get(0).routes = "\"nodes\":3,\"shards\":3,\"slow\":true";
