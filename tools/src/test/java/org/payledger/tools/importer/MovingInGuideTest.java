@@ -8,6 +8,8 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +62,33 @@ class MovingInGuideTest {
         Move move = Move.begin(root, 1, 3).write(1, blocks("json").getFirst());
         move.finishWell(1);
         assertThat(move.newIds()).containsOnlyKeys("p1", "t1", "r1", "x1", "v1", "u1");
+    }
+
+    @Test
+    void importedPaymentsAreSalesOfTheirOwnDaysUnderImportedTerms() throws Exception {
+        Instant now = Instant.now();
+        String sale = "'payment':{'customer':'ann','merchant':'shop','fee':100,'currency':'USD','confirmed':true,";
+        Move move = Move.begin(root, 1, 2).write(1,
+                """
+                        {'id':'a','time':'%1$s','account':{'id':'ann','kind':'customer','currency':'USD','opening_balance':5000}}
+                        {'id':'s','time':'%1$s','account':{'id':'shop','kind':'merchant','currency':'USD'}}
+                        {'id':'u','time':'%1$s','update':{'account':'shop','terms':{'delay_days':5,'reserve_bps':1000,'reserve_days':90}}}
+                        {'id':'old','time':'%1$s',%3$s'amount':2100}}
+                        {'id':'new','time':'%2$s',%3$s'amount':1000,'keep_fee':true}}
+                        {'id':'r','time':'%2$s','refund':{'payment':'new','refund':'re_1','amount':500}}
+                        {'balance':{'account':'ann','amount':2400}}
+                        {'balance':{'account':'shop','amount':2400}}
+                        {'balance':{'account':'fees:USD','amount':200}}
+                        {'end':{'records':6}}
+                        """
+                        .formatted(now.minus(Duration.ofDays(20)), now.minus(Duration.ofDays(2)), sale)
+                        .replace('\'', '"'));
+        move.finishWell(1);
+        try (TestCluster cluster = TestCluster.start(move.dir())) {
+            assertThat(cluster.run("account", "payable", "shop"))
+                    .containsPattern("delayed +4.00 USD\\s+reserved +2.00 USD\\s+payable +18.00 USD");
+            cluster.run("verify");
+        }
     }
 
     @Test
