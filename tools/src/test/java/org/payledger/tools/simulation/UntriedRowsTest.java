@@ -1,0 +1,76 @@
+package org.payledger.tools.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.Test;
+import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.model.Metadata;
+import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Outcome;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.shard.state.RowKeys;
+import org.payledger.ledger.store.Table;
+import org.payledger.testkit.KnownIssue;
+
+/** Requests that need a wrong row arrive just as its replica begins to serve as the sole source. */
+final class UntriedRowsTest extends DivergenceScript {
+    private final List<Integer> followers = List.of((leader + 1) % 3, (leader + 2) % 3);
+
+    @Test
+    @KnownIssue(symptom = "\\[the payments from an empty account\\] Expecting no elements .*Applied")
+    void aWrongBalanceIsNotSpentAsAMendingEnds() {
+        keepBobsSpentBalance();
+        assertThat(answersThroughAMending(number -> bobPays("again-" + number, 400)))
+                .as("the payments from an empty account").noneMatch(Outcome.Applied.class::isInstance);
+    }
+
+    @Test
+    @KnownIssue(symptom = "\\[the payments from an empty account\\] Expecting no elements .*Applied")
+    void aWrongBalanceIsNotSpentAsTheSecondSourceDies() {
+        keepBobsSpentBalance();
+        copyFromTheLeader(followers.getFirst());
+        cluster.machine(followers.getLast()).kill();
+        assertThat(answersOf(List.of(start(bobPays("again", 400))))).as("the payments from an empty account")
+                .noneMatch(Outcome.Applied.class::isInstance);
+    }
+
+    private void keepBobsSpentBalance() {
+        byte[] key = RowKeys.account("bob");
+        var before = host(leader).locally((_, store) -> requireNonNull(store.get(Table.ACCOUNTS, key)));
+        assertThat(call(bobPays("all", 500))).isInstanceOf(Outcome.Applied.class);
+        alter(leader, store -> store.put(Table.ACCOUNTS, key, before.join()));
+    }
+
+    /** Forces the leader, and makes a call every few milliseconds until it is mended. */
+    private <T> List<T> answersThroughAMending(IntFunction<Function<Gateway, CompletableFuture<T>>> call) {
+        cluster.demand("a checkpoint", host(leader).replica().checkpoint()::isDone);
+        followers.forEach(id -> cluster.machine(id).kill());
+        cluster.lostWrites = true;
+        cluster.scheduler.runFor(Duration.ofSeconds(10));
+        cluster.order(leader, 0, followers);
+        cluster.demand("the forcing", () -> host(leader).replica().status().forcedQuorums() > 0);
+        List<CompletableFuture<T>> calls = new ArrayList<>();
+        while (!cluster.isMended() && calls.size() < 5_000) {
+            calls.add(start(call.apply(calls.size())));
+            cluster.scheduler.runFor(Duration.ofMillis(2));
+        }
+        assertThat(cluster.isMended()).as("the mending has ended").isTrue();
+        return answersOf(calls);
+    }
+
+    private <T> List<T> answersOf(List<CompletableFuture<T>> calls) {
+        cluster.demand("their outcomes", () -> calls.stream().allMatch(CompletableFuture::isDone));
+        return calls.stream().filter(call -> !call.isCompletedExceptionally()).map(CompletableFuture::join).toList();
+    }
+
+    private static Function<Gateway, CompletableFuture<Outcome<Recorded>>> bobPays(String key, long amount) {
+        return gateway -> gateway.submit(key, new Order.Transfer("bob", "ann", amount, "USD", Metadata.NONE));
+    }
+}
