@@ -8,11 +8,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.payledger.server.archive.ImportedStates.States;
 import org.payledger.server.process.WaitingNode;
 import org.payledger.storage.files.Disk;
+import org.payledger.testkit.KnownIssue;
 import org.payledger.tools.cluster.ClusterDirectory;
 import org.payledger.tools.cluster.TestCluster;
 
@@ -113,6 +116,32 @@ class CutOverTest {
         try (WaitingNode _ = start(move, 0)) {
             assertThat(refusalOf(move)).contains("node 0", "cannot copy the import", "archive-copy-0");
         }
+    }
+
+    @Test
+    @KnownIssue(symptom = "\\[the exit status of .*is not waiting for the import.*\\] expected: 2 but was: 1")
+    void anImportThatAnotherOvertakesDoesNotLetTheOldSystemReopen() throws Exception {
+        Move move = rehearsed(1);
+        var finish = CompletableFuture.supplyAsync(() -> move.finish(1));
+        try (NewCluster cluster = NewCluster.open(move.dir())) {
+            while (cluster.imported().latest().filter(States::isOffer).isEmpty())
+                Thread.sleep(Importer.POLL);
+            States own = cluster.imported().latest().orElseThrow();
+            cluster.imported().finish(new States(own.importId() + 1, own.file(), own.manifests(), own.offer() + 2));
+        }
+        TestCluster.Run run = finish.get();
+        assertThat(run.status()).as("the exit status of %s", run).isEqualTo(2);
+    }
+
+    @Test
+    @KnownIssue(symptom = "\\[the exit status of a late key\\] expected: 1 but was: 0")
+    void aKeyThatComesTooLateIsRefusedThoughTheArchiveIsNotMounted() throws IOException {
+        Move move = Move.begin(root, 1, 1).write(1, EXPORT);
+        move.finishWell(1);
+        Files.move(move.archive(), root.resolve("unmounted"));
+        Files.createDirectory(move.archive());
+        assertThat(TestCluster.command("import", "key", "late", "--role", "payments", "--dir", move.dir().toString())
+                .status()).as("the exit status of a late key").isEqualTo(1);
     }
 
     private static WaitingNode start(Move move, int node) throws IOException {
