@@ -23,7 +23,7 @@ It holds from cluster version 8.
 1. A move begins by saving its target and a new generation in the file. Whoever then reads the file sends nothing else until the move is decided.
 2. Any such node sends the departure to the old key. It waits there if the key has no payment. A payment that has not heard of the charge keeps it as a row. One that has the charge refuses it, and keeps that answer.
 3. The node saves the result. Only then does the new name hear of the charge. Each node gets the same answer, so it does not matter which one dies.
-4. Notices under a key bear the file's generation. A payment takes none that is older than the departure it keeps. A return to a key is simply a later generation, and a stale departure or return is older than what followed it.
+4. Notices under a key bear the file's generation. A payment takes none that is older than the departure it keeps. A return to a key is simply a later generation, and a stale departure or return is older than what followed it. A step that was planned before version 8 is older than every generation.
 
 A notice waits for a day, but a departure waits for a key's life, or a node that was paused for two days could park its notice behind none.
 

@@ -16,6 +16,14 @@ charge stays only if that is accepted. `StripeMovesTest.aMoveThatWasCutOffBefore
 A move to a payment that existed already is not taken back, since the save of the file also confirmed that payment. If the first key then paid, both have the charge, and
 the first fails, as it did in 0.7.0.
 
-**One case is open.** A node that is paused inside such a move from before the upgrade is finalized still sends the unconditional failure when it resumes, though
-another node has meanwhile let the charge stay. A tester, a model, stopped a real node with 32 edits in hand just as `finalize` answered, and one of those charges ended
-with no payment (`StripeMovesTest.aNodeThatIsPausedAcrossTheFinalizationLeavesTheChargeWithOnePayment`).
+A node that was paused inside such a move from before the upgrade was finalized still sent the unconditional failure when it resumed, though
+another node had meanwhile let the charge stay. A tester, a model, stopped a real node with 32 edits in hand just as `finalize` answered, and one of those charges ended
+with no payment (`StripeMovesTest.aNodeThatIsPausedAcrossTheFinalizationLeavesTheChargeWithOnePayment`). The old move's other step, its return to a former key, had the
+same fault, and gave the charge to a key that it had left since (`norDoesItsReturnGiveTheChargeToAKeyThatItHasLeftSince`). Both steps are dated as they are sent, so they counted as
+later than the generation that had replaced them.
+
+Every step that has a generation now says so, and counts as later than any that has none, whatever their times. Dating the old steps before the file's save would have rested on two nodes'
+clocks. Refusing them at version 8 would have left those that wait under a key, whose times may also be ahead. Old entries have no step of the new kind, so they replay as they did.
+
+The paused node could also list the move after it had been taken back. It now reads the file again when its last save is overtaken, and withdraws that exception. If it dies
+between those two steps, the exception stays until an operator closes it.

@@ -1,5 +1,6 @@
 package org.payledger.ledger.model;
 
+import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Since;
 
@@ -21,15 +22,24 @@ public record Charge(String account, String id, String currency, long amount, lo
         @Since(7) @Nullable Move move) {
     /**
      * @param time ledger time, which orders the moves of one charge
-     * @param conditional present in a departure which a payment that has the charge already refuses, and is not failed by
+     * @param conditional true in a departure which a payment that has the charge already refuses, and is not failed by. It is
+     *        absent from a move that was planned before cluster version 8, whose time is only that of its sending
      */
     public record Move(long time, boolean away, @Since(8) @Nullable Boolean conditional) {
-        public Move(long time, boolean away) {
-            this(time, away, null);
+        /** Whoever plans by the rules of version 8 has seen the older moves, however late a paused node sends them. */
+        private static final Comparator<Move> ORDER = Comparator.comparing((Move move) -> move.conditional != null)
+                .thenComparingLong(Move::time);
+
+        public static Move beforeVersion8(long time, boolean away) {
+            return new Move(time, away, null);
         }
 
         public boolean isConditional() {
-            return conditional != null;
+            return conditional != null && conditional;
+        }
+
+        public boolean isLaterThan(Move other) {
+            return ORDER.compare(this, other) > 0;
         }
     }
 

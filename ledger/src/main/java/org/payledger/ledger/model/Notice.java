@@ -34,7 +34,7 @@ public sealed interface Notice {
         for (Notice notice : waiting) {
             Charge charge = chargeOf(notice);
             if (charge != null && charge.move() != null)
-                latest.merge(charge.id(), charge.move(), (one, next) -> next.time() >= one.time() ? next : one);
+                latest.merge(charge.id(), charge.move(), (one, next) -> one.isLaterThan(next) ? one : next);
         }
         if (latest.isEmpty()) return waiting;
         return waiting.stream().filter(notice -> Stream.ofNullable(chargeOf(notice))

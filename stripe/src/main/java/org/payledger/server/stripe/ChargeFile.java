@@ -249,7 +249,7 @@ final class ChargeFile {
 
     /** Takes that failure back, under a key that the charge names again. From version 8, each notice does. */
     Optional<Notice> returnToKey(long now) {
-        return state.notice(charge(state.currency()).with(new Charge.Move(now, false)));
+        return state.notice(charge(state.currency()).with(Charge.Move.beforeVersion8(now, false)));
     }
 
     void learn(String refund, Nature nature) {
@@ -442,7 +442,7 @@ final class ChargeFile {
         Charge charge = charge(currency, vouched);
         Long generation = moves.generation();
         boolean byKey = payment.isEmpty() && name != null && name.byKey();
-        return byKey && generation != null ? charge.with(new Charge.Move(generation, false)) : charge;
+        return byKey && generation != null ? charge.with(new Charge.Move(generation, false, false)) : charge;
     }
 
     private Charge charge(String currency, boolean trusted) {

@@ -29,6 +29,7 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
         ConnectedAccounts connected, Envelope event) {
     Result follow(Sighting sighting) {
         boolean agrees = true;
+        Optional<String> oldMove = Optional.empty();
         for (int attempt = 0; attempt < Docket.ATTEMPTS; attempt++) {
             OpenFile opened = files.open(ledger, event, sighting.charge());
             ChargeFile file = opened.file;
@@ -36,6 +37,8 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
                 opened.save();
                 continue;
             }
+            // Another node has taken the move back, perhaps before this one listed it.
+            if (file.moves.leftKey().isEmpty()) oldMove.ifPresent(new Naming(ledger, file)::withdrawMove);
             if (file.name != null && file.lacksPayment()) docket().takeWaiting(file);
             if (sighting.name() != null) file.guess = null;
             if (sighting.endsIntentThatLeft(file, new Naming(ledger, file)::meansNone))
@@ -62,6 +65,7 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
             Saving saving = opened.save(file.stored(), notices, asked);
             if (saving == Saving.OVERTAKEN || moving || hasMissedItsNotification(file)) continue;
 
+            oldMove = naming.unfinishedOldMove();
             agrees &= naming.finishMove(event, version7,
                     () -> opened.save(file.stored(), List.of(), true) != Saving.OVERTAKEN);
             Result result = deliver(file, naming, notices, saving);
@@ -73,7 +77,7 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
             boolean changed = file.list(complaints);
             file.delivered();
             boolean overtaken = !opened.save();
-            if (overtaken && changed) continue;
+            if (overtaken && (changed || oldMove.isPresent())) continue;
 
             if (opened.mayHaveGoneBack() || file.id.isEmpty()) file.settle(Complaints.disproved(file));
             docket().restate(file, subject(file), overtaken);

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Since;
+import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Notice;
 
 /**
@@ -26,8 +27,14 @@ record Moves(List<PaymentName> former, List<String> refused, String leftKey, Str
         return new Moves(former, refused, leftKey, failedBy, byCancellation, timeAfter(now), name);
     }
 
-    /** A time that is later than that of any notice so far. */
-    long timeAfter(long now) {
+    /** A departure that is later than any notice so far, and fails even a payment that has the charge. */
+    Charge.Move finalDeparture(long now) {
+        return generation == null
+                ? Charge.Move.beforeVersion8(now, true)
+                : new Charge.Move(timeAfter(now), true, false);
+    }
+
+    private long timeAfter(long now) {
         return generation == null ? now : Math.max(now, generation + 1);
     }
 

@@ -174,11 +174,21 @@ final class Naming {
             return;
         }
         if (isOld) {
-            ledger.call(gateway -> gateway.withdraw(Case.Kind.CONTRADICTION, file.id, rivalry(key, target) + MOVED))
-                    .join();
+            withdrawMove(rivalry(key, target) + MOVED);
             file.moves = file.moves.withNoticesUnder("");
         }
         file.moves = file.moves.towards(null, now());
+    }
+
+    /** How {@link #finishMove} will list a move from before version 8, which another node may yet take back. */
+    Optional<String> unfinishedOldMove() {
+        if (file.moves.generation() != null || !file.moves.isUnfinished()) return Optional.empty();
+        return Optional
+                .of(rivalry(new PaymentName(file.moves.leftKey(), true), Objects.requireNonNull(file.name)) + MOVED);
+    }
+
+    void withdrawMove(String listed) {
+        ledger.call(gateway -> gateway.withdraw(Case.Kind.CONTRADICTION, file.id, listed)).join();
     }
 
     /**
@@ -204,8 +214,7 @@ final class Naming {
         PaymentName name = Objects.requireNonNull(file.name);
         contradict(left, name, MOVED);
         if (!left.equals(name) && !madeBy(left, file.payment) && !isRefusedKey(left) && mustFail(left, isCurrent)) {
-            deliver(left,
-                    file.failureUnderLeftKey(version7 ? new Charge.Move(file.moves.timeAfter(now()), true) : null));
+            deliver(left, file.failureUnderLeftKey(version7 ? file.moves.finalDeparture(now()) : null));
         }
         if (version7 && file.moves.generation() == null && name.byKey() && file.payment.isEmpty()
                 && file.moves.former().contains(name)) {

@@ -26,7 +26,6 @@ import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.server.api.Notification;
-import org.payledger.testkit.KnownIssue;
 
 /**
  * A charge's label leaves an unpaid key while a second node has one of its events in hand. That node is paused before
@@ -285,7 +284,6 @@ class StripeMovesTest extends StripeScript {
 
     /** The node has the edit in hand from before the upgrade is finalized until after another has taken its move back. */
     @Test
-    @KnownIssue(symptom = "\\[the payments of first-\\d+\\].*\\[\"failed 0\", \"pending 500\"\\]")
     void aNodeThatIsPausedAcrossTheFinalizationLeavesTheChargeWithOnePayment()
             throws IOException, InterruptedException {
         boolean paused = true;
@@ -300,7 +298,36 @@ class StripeMovesTest extends StripeScript {
             });
             race.pay(race.second);
             rig.send(race.refund());
-            assertThat(race.states()).as("the payments of %s", race.first).containsOnlyOnce("succeeded 400");
+            assertThat(race.states()).as(race.first).containsExactly("succeeded 400", "pending 500");
+            assertThat(rig.exceptions().stream().filter(listed -> listed.toString().contains("it follows that one"))
+                    .count())
+                    .as("the listed moves of %s: none, or one away and one back", race.first).isIn(0L, 2L);
+        }
+    }
+
+    /** Its edit returns the charge to the first key, which a later edit takes it from again. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesItsReturnGiveTheChargeToAKeyThatItHasLeftSince(boolean paidMeanwhile)
+            throws IOException, InterruptedException {
+        boolean paused = true;
+        for (int calls = 0; paused; calls++) {
+            restart(true, false, RuleVersion.V0_7);
+            rig.ledger.announce(RuleVersion.V0_7.number());
+            var race = new Race(calls);
+            rig.send(race.label(race.second));
+            List<Event> back = race.label(race.first);
+            paused = rig.sendPausing(back.getFirst(), calls, () -> {
+                assertThatCode(rig::finalizeUpgrade).doesNotThrowAnyException();
+                rig.send(back);
+                rig.send(race.label(race.second));
+                if (paidMeanwhile) List.of(race.first, race.second).forEach(race::pay);
+                rig.ledger.skip(Duration.ofSeconds(1));
+                rig.background.call(gateway -> gateway.tick(0)).join();
+            });
+            race.pay(race.first);
+            race.pay(race.second);
+            assertThat(race.states()).as(race.first).containsExactly("pending 500", "succeeded 500");
         }
     }
 
@@ -320,7 +347,7 @@ class StripeMovesTest extends StripeScript {
     void suchAMoveIsNotTakenBackToAPaymentThatItHasFailed() throws IOException, InterruptedException {
         Race race = cutOffOldMove(0);
         race.pay(race.first);
-        tell(race.first, race.open().file.failureUnderLeftKey(new Charge.Move(1, true)));
+        tell(race.first, race.open().file.failureUnderLeftKey(Charge.Move.beforeVersion8(1, true)));
         rig.finalizeUpgrade();
         rig.send(race.refund());
         race.pay(race.second);

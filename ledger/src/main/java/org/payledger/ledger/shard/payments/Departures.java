@@ -2,7 +2,6 @@ package org.payledger.ledger.shard.payments;
 
 import java.util.List;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Recorded;
@@ -50,7 +49,7 @@ public final class Departures {
         if (charge == null || charge.hasOwnFormat() || !header.follows(RuleVersion.V0_8)) return apply.get();
         Charge.Move move = charge.move();
         Charge.Move known = rows.get(key(sale, charge));
-        if (known != null && !isLater(move, known)) {
+        if (known != null && (move == null || !move.isLaterThan(known))) {
             if (known.away()) return new Reply.Kept();
             if (move != null && move.away()) return Reply.OK;
         }
@@ -60,7 +59,7 @@ public final class Departures {
             return new Reply.Kept();
         }
         if (move.isConditional() && !hasWaited) {
-            note(sale, charge, new Charge.Move(move.time(), false));
+            note(sale, charge, new Charge.Move(move.time(), false, false));
             return Reply.OK;
         }
         Reply reply = apply.get();
@@ -70,11 +69,7 @@ public final class Departures {
 
     private void note(Recorded sale, Charge charge, Charge.Move move) {
         Charge.Move known = rows.get(key(sale, charge));
-        if (known == null || isLater(move, known)) rows.put(key(sale, charge), move);
-    }
-
-    private static boolean isLater(Charge.@Nullable Move move, Charge.Move other) {
-        return move != null && move.time() > other.time();
+        if (known == null || move.isLaterThan(known)) rows.put(key(sale, charge), move);
     }
 
     private static byte[] key(Recorded sale, Charge charge) {
