@@ -89,13 +89,13 @@ class ResidentTest {
             Keys expected = new Keys();
             for (int row = 0; row < 200; row++) {
                 byte[] key = ByteBuffer.allocate(12).putInt(8, row).array();
-                if (row % 3 != 0) store.put(Table.ACCOUNTS, key, value(row));
+                if (row % 3 != 2) store.put(Table.ACCOUNTS, key, value(row));
                 expected.add(key, 0, key.length);
             }
             assertThat(store.prefetch(Table.ACCOUNTS, expected)).isTrue();
             for (int row = 0; row < 200; row++) {
                 assertThat(store.get(Table.ACCOUNTS, ByteBuffer.allocate(12).putInt(8, row).array()))
-                        .isEqualTo(row % 3 == 0 ? null : value(row));
+                        .isEqualTo(row % 3 == 2 ? null : value(row));
             }
         }
     }

@@ -120,6 +120,7 @@ public final class UndoLog {
         stretches.add(added);
         long span = added.endPage() - stretches.getFirst().firstPage();
         if (span > pages.length) {
+            @Nullable
             Stretch[] wider = new Stretch[Integer.highestOneBit(Math.toIntExact(2 * span))];
             stretches.forEach(each -> each.fill(wider, each));
             pages = wider;
@@ -155,6 +156,7 @@ public final class UndoLog {
     }
 
     private Stretch stretchOf(long record) {
+        @Nullable
         Stretch[] ring = pages;
         return Objects.requireNonNull(ring[(int) (record / PAGE_UNITS) & (ring.length - 1)]);
     }

@@ -27,8 +27,9 @@ public final class RunSum {
         for (int left = count; left > 0; left -= Prefetch.ROWS) {
             int taken = 0;
             boolean hasEnded = false;
-            for (int i = 0; i < Prefetch.ROWS && !(hasEnded = row.next() == null); i++) {
-                if (!isIndexed()) continue;
+            for (int i = 0; i < Prefetch.ROWS && !hasEnded; i++) {
+                hasEnded = row.next() == null;
+                if (hasEnded || !isIndexed()) continue;
                 if (hasFilter) {
                     window.prefixes[taken] = row.prefix();
                     window.hashes[taken] = Bytes.hash(row.key, 0, row.keyLength);
