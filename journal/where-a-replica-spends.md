@@ -58,7 +58,7 @@ The journal's chain and every account's row were the same in each pair.
 |---|---|---|
 | The undo log finds a record by its page, and a flush or the audit loads a window of records together. A new filter is checked in windows, a large resident table that is written whole gets none, and a sort passes over the bytes that all keys share | A late flush spent 7% of a one-core node in a skip list and its cache misses | The store went from 2,351 to 1,694 ns batched, and from 2,917 to 2,450 for the mix, in one pair each |
 | A write searches its memtable once, a memtable of new keys keeps its index emptier, a resident row is found without hashing, and a Bloom filter is asked without branches | A claim searched a full index five times | Naming and applying went from 4,062 to 3,940 ns batched, and from 6,191 to 6,168 for the mix. That is within the noise |
-| A ribbon filter is asked about a window one bit at a time | These took 6% of a replay of 24 million payments, and a month's ledger has dozens | From 215-267 to 118-138 ns for a key and a filter, by [`AskFilters`](trials/replay/AskFilters.java) |
+| A ribbon filter is asked about a window one bit at a time | These took 7% of a replay of 24 million payments, and a month's ledger has dozens | From 215-267 to 118-138 ns for a key and a filter, by [`AskFilters`](trials/replay/AskFilters.java) |
 
 | All three, ns for a payment | Before | After |
 |---|---|---|
@@ -98,7 +98,7 @@ These designs were weighed by that profile, and not built.
 | Claims and results logged once | 9%, by a prototype | Moves and seals need them in slot order, and the filters remain |
 | Successes by position | 7% of the mix | It needs a new kind of file |
 | A short path for refunds | Under 10% of the mix's loop | The general rules would have to stay for cards and splits, so they would be written twice |
-| Naming rows on another thread | 8% of the loop | It gives one core nothing, and a fourth shard gives more |
+| Naming rows on another thread | 8% of the loop | It gives one core nothing, and six shards give more |
 | Checkpoints half as often | 7% | It doubles the replay after a crash |
 
 ## Wrong guesses
