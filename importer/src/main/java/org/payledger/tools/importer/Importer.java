@@ -209,16 +209,20 @@ final class Importer implements AutoCloseable {
 
     private void carryOut(Request request, NavigableMap<Integer, Stamp> listed, @Nullable String obstacle)
             throws IOException, InterruptedException {
-        if (cluster.imported().finished().isPresent()) {
-            work.answer(new Answer(request.id(), Outcome.TOO_LATE, "another import into this cluster has finished"));
-            return;
-        }
+        if (answerIfOvertaken(request)) return;
         String objection = obstacle != null ? obstacle : objectionTo(request, listed);
         String rehearsal = request.rehearsal();
         if (objection != null) refuse(request, objection);
         else if (rehearsal != null) work.answer(rehearse(request, new Location(rehearsal)));
         else
             handOver(request);
+    }
+
+    /** Returns whether another import has finished, in which case the old system must not reopen. */
+    private boolean answerIfOvertaken(Request request) throws IOException {
+        if (cluster.imported().finished().isEmpty()) return false;
+        work.answer(new Answer(request.id(), Outcome.TOO_LATE, "another import into this cluster has finished"));
+        return true;
     }
 
     /** Does all that can fail before it decides, so that a failure is still a refusal and the old system may reopen. */
@@ -229,7 +233,7 @@ final class Importer implements AutoCloseable {
             cluster.imported().noteLatest(offered, work.scratch());
             Optional<String> objection = new Founders(cluster, work, offered).await(request, report);
             if (objection.isPresent()) {
-                refuse(request, objection.get());
+                if (!answerIfOvertaken(request)) refuse(request, objection.get());
                 return;
             }
             accepted = offered;

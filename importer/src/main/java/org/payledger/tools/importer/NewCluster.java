@@ -50,6 +50,13 @@ record NewCluster(ClusterDirectory directory, ClusterMap map, ImportedStates imp
         imported.archive().requireFitStore();
         imported.archive().begin(
                 new ClusterArchive.Origin(new SecureRandom().nextLong(), nowMicros(), map.rules(), map.genesis()));
+        Files.write(begunMark(), new byte[0]);
+        Disk.syncParents(begunMark());
+    }
+
+    /** Once this file exists, an archive with nothing in it is not the cluster's. */
+    private Path begunMark() {
+        return directory.importKeys().resolveSibling("import-begun");
     }
 
     /** Hold it from reading the keys until the final states have them, or while adding one. */
@@ -68,6 +75,7 @@ record NewCluster(ClusterDirectory directory, ClusterMap map, ImportedStates imp
 
     void add(ApiKey key) throws IOException, InterruptedException {
         try (FileChannel _ = lockApiKeys()) {
+            if (Files.exists(begunMark())) imported.requireBegun();
             if (imported.finished().isPresent())
                 throw new CommandFailure("the import has finished, so use `payledger keys create`");
             List<ApiKey> keys = Stream.concat(apiKeys().created().stream(), Stream.of(key)).toList();

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.payledger.server.archive.ImportedStates.States;
 import org.payledger.server.process.WaitingNode;
 import org.payledger.storage.files.Disk;
-import org.payledger.testkit.KnownIssue;
 import org.payledger.tools.cluster.ClusterDirectory;
 import org.payledger.tools.cluster.TestCluster;
 
@@ -119,7 +118,6 @@ class CutOverTest {
     }
 
     @Test
-    @KnownIssue(symptom = "\\[the exit status of .*is not waiting for the import.*\\] expected: 2 but was: 1")
     void anImportThatAnotherOvertakesDoesNotLetTheOldSystemReopen() throws Exception {
         Move move = rehearsed(1);
         var finish = CompletableFuture.supplyAsync(() -> move.finish(1));
@@ -134,7 +132,6 @@ class CutOverTest {
     }
 
     @Test
-    @KnownIssue(symptom = "\\[the exit status of a late key\\] expected: 1 but was: 0")
     void aKeyThatComesTooLateIsRefusedThoughTheArchiveIsNotMounted() throws IOException {
         Move move = Move.begin(root, 1, 1).write(1, EXPORT);
         move.finishWell(1);

@@ -1,0 +1,7 @@
+# Two wrong answers of the import's commands
+
+A tester, a model, ran two imports' `finish` at once. The nodes left the loser's offer for the winner's, and the loser took their silence for a refusal, which lets the old system reopen.
+It now looks for a finished import again before it refuses (`CutOverTest.anImportThatAnotherOvertakesDoesNotLetTheOldSystemReopen`).
+
+`import key` took an unmounted archive for one with no finished import, and printed a key that could never work. A key may be made before the archive is begun, so an empty archive alone proves nothing.
+The cluster's directory now notes that it was begun (`CutOverTest.aKeyThatComesTooLateIsRefusedThoughTheArchiveIsNotMounted`).
