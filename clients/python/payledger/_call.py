@@ -66,8 +66,13 @@ class Call:
         self.timeouts += problem.code == "timeout"
         self.unserved = problem.status in (0, 503)
         # That one node is down says less than the reason that another gave.
-        if not self._problem or problem.code != "unreachable":
+        if not self._problem or not (self.is_forbidden or problem.code == "unreachable"):
             self._problem = problem
+
+    @property
+    def is_forbidden(self) -> bool:
+        """Whether a node knows the API key, and forbids it this call."""
+        return self._problem is not None and self._problem.status == 403 and self._problem.code == "forbidden"
 
     def give_up(self) -> None:
         self._end(Unknown(self._problem or Problem(0, "timeout", f"no answer within {self.timeout} s")))

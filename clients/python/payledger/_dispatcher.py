@@ -103,7 +103,9 @@ class Dispatcher:
         others = [link for link in self._links.current if link.url not in call.rejected_by]
         rejections = len(call.rejected_by)
         # One rejection may be one node's, or another cluster's. Two do if a third node would have to be waited for.
-        if not others or rejections >= _MOST_REJECTIONS or (rejections > 1 and not any(o.is_well for o in others)):
+        # So does one that shows that its node knows the API key.
+        is_credible = rejections > 1 or call.is_forbidden
+        if not others or rejections >= _MOST_REJECTIONS or (is_credible and not any(o.is_well for o in others)):
             call.give_up()
         elif why.is_rejection:
             self._send(call)

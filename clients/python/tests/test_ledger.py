@@ -165,6 +165,15 @@ class LedgerTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(await self.client(self.node).pay("k", PAYMENT),
                          Unknown(Problem(402, "insufficient_funds", "")))
 
+    async def test_the_only_live_nodes_word_ends_a_forbidden_call(self) -> None:
+        self.node.script = lambda key: failed(403, "forbidden")
+        dead = await asyncio.start_server(lambda reader, writer: writer.close(), "127.0.0.1")
+        self.addCleanup(dead.close)
+        self.other.url = f"http://127.0.0.1:{dead.sockets[0].getsockname()[1]}"
+        outcome = await asyncio.wait_for(self.client(self.node, self.other).pay_for_id("k", PAYMENT), 20)
+        assert isinstance(outcome, Unknown)
+        self.assertEqual(outcome.problem.code, "forbidden")
+
     async def test_a_yes_that_is_not_the_ledgers_is_no_answer(self) -> None:
         self.node.script = lambda key: {"status": 201, "body": {"amount": 1}}
         self.assertIsInstance(await self.client(self.node).pay("k", PAYMENT, timeout=0.3), Unknown)

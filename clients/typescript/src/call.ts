@@ -66,7 +66,12 @@ export class Call<T = unknown> {
     if (problem.code === 'timeout') this.timeouts++;
     this.unserved = problem.status === 0 || problem.status === 503;
     // That one node is down says less than the reason that another gave.
-    if (!this.#problem || problem.code !== 'unreachable') this.#problem = problem;
+    if (!this.#problem || !(this.isForbidden || problem.code === 'unreachable')) this.#problem = problem;
+  }
+
+  /** Whether a node knows the API key, and forbids it this call. */
+  get isForbidden(): boolean {
+    return this.#problem?.status === 403 && this.#problem.code === 'forbidden';
   }
 
   giveUp(): void {

@@ -96,10 +96,11 @@ export class Dispatcher implements LinkOwner {
     const others = this.#links.current.filter((link) => !call.rejectedBy?.has(link.url));
     const rejections = call.rejectedBy?.size ?? 0;
     // One rejection may be one node's, or another cluster's. Two do if a third node would have to be waited for.
+    // So does one that shows that its node knows the API key.
     if (
       others.length === 0 ||
       rejections >= MOST_REJECTIONS ||
-      (rejections > 1 && !others.some((link) => link.isWell))
+      ((rejections > 1 || call.isForbidden) && !others.some((link) => link.isWell))
     ) {
       call.giveUp();
     } else if (isRejection(why)) {

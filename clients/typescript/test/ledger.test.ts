@@ -1,5 +1,7 @@
 import assert from 'node:assert/strict';
 import dns from 'node:dns';
+import { once } from 'node:events';
+import { type AddressInfo, createServer } from 'node:net';
 import { test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { Ledger, orThrow, taggedKey } from 'payledger';
@@ -45,6 +47,17 @@ test('a node that calls itself slow is left until it is well again', { timeout: 
       await payAll(ledger, 2000);
     }
   }
+});
+
+test('the word of the only live node ends a forbidden call', { timeout: 20_000 }, async (t) => {
+  const node = await FakeNode.start(t);
+  node.script = () => failed(403, 'forbidden');
+  const dead = createServer((socket) => socket.destroy());
+  await once(dead.listen(0, '127.0.0.1'), 'listening');
+  t.after(() => dead.close());
+  const urls = [node.url, `http://127.0.0.1:${(dead.address() as AddressInfo).port}`];
+  const outcome = await new Ledger({ urls, ...PATIENT }).payForId('k', PAYMENT);
+  assert.equal(outcome.kind === 'unknown' && outcome.problem.code, 'forbidden');
 });
 
 test('a far node gets calls only while every well node is far', { timeout: 60_000 }, async (t) => {

@@ -173,7 +173,9 @@ final class Call<T> {
         // That one node is down says less than the reason that another gave.
         Problem problem = reply.problem();
         Problem last = lastProblem;
-        if (last == null || last.status() == 0 || !problem.code().equals("unreachable")) lastProblem = problem;
+        boolean wasForbidden = last != null && isForbidden(last);
+        if (last == null || last.status() == 0 || !(wasForbidden || problem.code().equals("unreachable")))
+            lastProblem = problem;
         Duration pause = Duration.ZERO;
         boolean rejected = reply.rejected();
         if (rejected) {
@@ -183,7 +185,7 @@ final class Call<T> {
             pause = backoff(unsettledAttempts);
             unsettledAttempts++;
         }
-        if (transport.nodes().suffice(rejectedBy)) {
+        if (transport.nodes().suffice(rejectedBy, wasForbidden || isForbidden(problem))) {
             expire();
             return;
         }
@@ -193,6 +195,10 @@ final class Call<T> {
             else
                 transport.resends().retry(this, retry);
         });
+    }
+
+    private static boolean isForbidden(Problem problem) {
+        return problem.status() == 403 && problem.code().equals("forbidden");
     }
 
     private Duration backoff(int earlierFailures) {

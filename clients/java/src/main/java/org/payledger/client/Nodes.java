@@ -166,10 +166,12 @@ final class Nodes {
     /**
      * Whether enough nodes have rejected a request. One is not enough, as its URL may lead to another cluster. Two are
      * if no other seems well, so that a node that is down does not make every bad request wait for its deadline.
+     *
+     * @param isForbidden whether one knows the API key and forbids it the request, which counts as two
      */
-    synchronized boolean suffice(Set<URI> rejecting) {
+    synchronized boolean suffice(Set<URI> rejecting, boolean isForbidden) {
         return rejecting.size() >= Math.min(MOST_REJECTIONS, urls.size())
-                || (rejecting.size() > 1 && load(best(rejecting), rejecting) >= UNWELL);
+                || ((rejecting.size() > 1 || isForbidden) && load(best(rejecting), rejecting) >= UNWELL);
     }
 
     /** How long it is until one of the other nodes may be asked. */

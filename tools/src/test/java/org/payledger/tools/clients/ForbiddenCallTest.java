@@ -17,7 +17,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.payledger.client.LedgerClient;
-import org.payledger.testkit.KnownIssue;
 
 class ForbiddenCallTest {
     private static final String PATH = "/v1/status";
@@ -25,7 +24,6 @@ class ForbiddenCallTest {
 
     /** The dead node comes back in the end, so that the test counts attempts and waits for no deadline. */
     @Test
-    @KnownIssue(symptom = "\\[attempts at the dead node after the 403\\] .*to be less than: 3")
     void theOnlyLiveNodesWordEndsAForbiddenCall() throws IOException {
         var isForbidden = new AtomicBoolean();
         var later = new AtomicInteger();
