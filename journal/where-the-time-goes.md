@@ -49,3 +49,4 @@ By a profile of the loops, applying entries is 18% of a leader's, and system cal
 2. Which of the waits on a payment's way can go, and does it help if clients spare a slow gateway node? A trial build changes its rules every five seconds, on 24 machines.
 3. The hosts were too uneven for that. Do steps of two seconds, compared in pairs, tell the rules apart, and do the heavy roles now leave the slow machines?
 4. After all 24 machines lose power at the peak, with 60 million accounts, when do they answer, and when is the backlog clear? Only separate machines lose unsynced writes.
+5. Does a cluster in three regions lose or double anything when each in turn loses power and its links, at the peak, with TLS and an S3 archive? Three machines of four cores answer that.
