@@ -178,5 +178,16 @@ its test. Those that are still open say so.
 | [Cheaper account rows](account-rows.md) | Rows change where they were found, and the audit notes each once a round |
 | [Cheaper claims and uses](cheaper-keys.md) | Flags for uses and a shared filter gained too little, and were taken out |
 | [The fewest hops](fewest-hops.md) | A call goes straight to its leader while both ends have room for packets |
-| [One fsync](one-fsync.md) | Answering once a majority and one more have the entry cuts the median by a fifth. It is still a patch |
+| [One fsync](one-fsync.md) | Answering once a majority and one more have the entry cuts the median by a fifth. Small nodes do not use it |
 | [Moving in](moving-in.md) | The ledger is built offline, and the nodes start at the cut-over |
+| [Where the time goes](where-the-time-goes.md) | On 24 small machines, packets and fsyncs fill the cores, and slow gateway nodes set the tail |
+| [Where a replica's time goes](where-a-replica-spends.md) | Nine loops limit three shards, and run queues limit six |
+| [Where callers' time goes](where-callers-time-goes.md) | The profile through the client is flat, and single requests pay for their sockets |
+| [Roles by speed](roles-by-speed.md) | The lead and the gateway node go to the faster machines. Taking out waits did not move the tail |
+| [HTTP/2](http2.md) | Stock clients need no pool, and share packets |
+| [Recovering in order](recovering-in-order.md) | Where a recovery's seconds go, why calls starved, and the client's backlog |
+| [Serving during a restore](serving-during-a-restore.md) | Old history can arrive behind the payments, and why that is not the default |
+| [A quicker forced quorum](a-quicker-forced-quorum.md) | The survivor keeps its loaded state |
+| [Payout terms](payout-terms.md) | A delay and a rolling reserve, from one row for each day |
+| [Kubernetes](kubernetes.md) | An image, a chart, and secrets that rotate |
+| [Clean stops](clean-stops.md) | Why a pod that stopped cleanly cannot always count as restarted |

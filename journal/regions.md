@@ -68,6 +68,23 @@ figures miss it at the high one. In the simulation, three payments in four take 
 outside the ten seconds of the cut, which ended shortly before the run did. The ranges for a kill overlap, so that is no gain. The changes were not timed one by one on real processes.
 On four cores that were shared with other work, a failover took 1.2 to 2.1 s, since the backlog drained slowly.
 
+## On separate machines
+
+Three machines of four cores ran 95abe054 once, with three shards, TLS and an archive in SeaweedFS that stood in the first region. Their bare round trips were 13.5, 72 and 72 ms, and an fsync took 0.5 to 1.3 ms.
+One generator beside the first region offered 25,000 payments a second for 300 s. Each region in turn was cut off for 20 s, and its node lost power meanwhile.
+**Every answer and 1,039,854 final balances were right.** `verify` had read all records when our own limit of 100 s ended it, so it gave no verdict.
+
+| | Median, ms | Longest wait of a payment |
+|---|---|---|
+| All regions are up | 55-80, with a p99 of 90-190 | |
+| The leading region is lost, with the bucket | Over 640 for all of the 20 s | 2.0 s |
+| It takes the lead back | 570 for two seconds | 1.1 s |
+| The second region is lost | Rising to 2,750 | 3.0 s |
+| The far region is lost | Up to 1,650 for eight seconds | 1.9 s |
+
+So the goals for waits are missed here. Across 70 ms the cluster carried only 19,000 to 28,000 payments a second, so a backlog drained slowly or grew. We did not find whether the client's window, the entries in flight or TCP set that limit.
+The far region's loss should cost nothing. The lead left the first region about 4 s after it, and that machine was 83% busy.
+
 ## What is left
 
 A new leader finds out where its follower's log ends by being rejected, which costs one more round trip to the far region.

@@ -43,6 +43,20 @@ By a profile of the loops, applying entries is 18% of a leader's, and system cal
 2. **The client left the gateway nodes, and then stayed away.** It did so with 768 unanswered calls for each. Going through all nodes doubles the wait, which by itself keeps more than that unanswered. That held the median at 100 to 160 ms for a minute of the warm-up.
 3. **Leadership moved ten times in the minute.** Once it went to the shard's gateway node. That second had a p99 of 524 ms, and set off the second cause.
 
+## A loss of all power, at 4099deb5
+
+This is one run on 24 other machines, with 60 million accounts and 25,000 payments a second from two generators. The nodes were started again within 2 s, as after a reboot. Release 0.7.0 was not run beside it.
+
+| Phase | The limit | It ended after | What the machines did |
+|---|---|---|---|
+| The JVM starts | 1 s | 3 s | They computed, half of it in the compilers |
+| Accounts are loaded, and the log is checked | None, if accounts were mapped | 13 s | A worker had 50 to 60% of the core, and nobody asked for votes |
+| Election and replay, until the first answer | 0.3 s | 17 s | They computed, and were idle for a tenth of the time |
+| The backlog is cleared | About 10 s more, at the 65,000 a second that warm nodes drained | About 105 s | Every core was full: the loop had 30%, the optimizing compiler 17%, the tunnel 18% and the host 11% |
+
+The goals of 5 and 20 s are far off. Cold code served no more than was offered for a minute, and the compiler needs about 20 s of the one core. [Some calls starved](recovering-in-order.md#what-stands-in-the-way).
+`verify` found the ledger correct, and so were all 6 million customers' balances. The generator flagged 125 merchants, which we put down to [a bug of its own](bugs/generators-hand-in-only-acknowledged.md). The run was not repeated with that fixed.
+
 ## Questions, in the order in which clusters were borrowed
 
 1. At the brief's size, what do the machines do with their time, and why are the slowest payments slow? One machine cannot answer that, since its packets are nearly free and its cores do not stall apart.
