@@ -82,8 +82,9 @@ One generator beside the first region offered 25,000 payments a second for 300 s
 | The second region is lost | Rising to 2,750 | 3.0 s |
 | The far region is lost | Up to 1,650 for eight seconds | 1.9 s |
 
-So the goals for waits are missed here. Across 70 ms the cluster carried only 19,000 to 28,000 payments a second, so a backlog drained slowly or grew. We did not find whether the client's window, the entries in flight or TCP set that limit.
-The far region's loss should cost nothing. The lead left the first region about 4 s after it, and that machine was 83% busy.
+So the goals for waits are missed here. Across 70 ms the cluster carried only 19,000 to 28,000 payments a second, so a backlog drained slowly or grew. The log of slow requests shows reads waiting a second for room, while payments waited for none.
+A node's room is what its writes finished in the last 300 ms, and a payment then took about that long, so the room probably could not grow. Reads that wait also hold up their stream. Scaling that horizon by the distance is untried.
+The far region's loss should cost nothing. But 4 s after it, the first region's machine, which was 83% busy, found itself held up and handed all three shards over.
 
 ## What is left
 
