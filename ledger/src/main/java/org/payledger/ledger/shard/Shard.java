@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Decoder;
 import org.payledger.codec.Encoder;
 import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.Register;
 import org.payledger.ledger.model.ShardStatus;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Command;
@@ -45,6 +46,7 @@ public final class Shard {
     private final ReplyHash replyHash = new ReplyHash();
     private final Resends resends = new Resends();
     private final Cuts cuts = new Cuts();
+    private long refusals;
 
     /** @param genesis the slot map that the ledger was made with, also for a shard that is added later */
     public Shard(int number, LedgerRules rules, SlotMap genesis, Store rows) {
@@ -161,6 +163,7 @@ public final class Shard {
         if (reply) replies.start();
         while (in.hasMore()) {
             Reply answer = resends.next(replyHash.add(commands.applyNext(in), state.store));
+            if (answer instanceof Reply.Refused) refusals++;
             if (reply && !replies.isFull()) replies.addToCommand(answer);
             state.book.saveIfFull();
         }
@@ -211,6 +214,16 @@ public final class Shard {
     /** A hash of the replies to commands since the last call, the same on every replica. If it throws, the state is still whole. */
     public long takeReplyHash() {
         return replyHash.take();
+    }
+
+    /** A count of this replica's own, which rises with each record and each refusal of a command. */
+    public long outcomes() {
+        return state.journal.lastPosition() + refusals;
+    }
+
+    /** The register {@link Register#UNVOUCHED}, from memory. */
+    public Register unvouchedNote() {
+        return state.lost.unvouchedNote();
     }
 
     /** The slots that it owns, and where it last knew the others to be. */

@@ -22,6 +22,7 @@ public final class Fitness {
     private final Proof proof;
     private volatile boolean suspect;
     private volatile boolean isShunned;
+    private volatile boolean isStopped;
 
     Fitness(Replica<?> replica, CrossCheck crossCheck, ReplyVerifier polls, MergeWatch merges, SoundTime soundTime,
             Loop loop, Proof proof) {
@@ -38,6 +39,11 @@ public final class Fitness {
     public void suspect(boolean hasFinding) {
         if (hasFinding && !suspect) loop.execute(proof::doubt);
         suspect = hasFinding;
+    }
+
+    /** Says whether it gives no answer at all, since it may have used a wrong row. */
+    void noteStopped(boolean mayHaveUsedOne) {
+        isStopped = mayHaveUsedOne;
     }
 
     boolean isSuspect() {
@@ -87,6 +93,9 @@ public final class Fitness {
     }
 
     private @Nullable String problemOfState() {
+        if (!proof.wrongRows().isEmpty() && isStopped)
+            return "it refuses all requests, since some of its rows contradict its journal, and writes that no other replica"
+                    + " confirmed may have used them. Start a replica that is down, or restore the cluster";
         if (!proof.wrongRows().isEmpty())
             return "it refuses requests that need some of its rows, since those contradict its journal. Run payledger verify";
         if (proof.isAwaited() && replica.status().phase() == Phase.LEADING)

@@ -30,15 +30,22 @@ import org.payledger.tools.chaos.load.Population;
  * {@code -Dsimulation.seed} gives a script another schedule.
  */
 abstract class DivergenceScript {
-    final Simulation simulation = new Simulation(Long.getLong("simulation.seed", 1));
-    final Diary diary = new Diary(simulation.scheduler(), _ -> {});
-    final Cluster cluster = new Cluster(simulation, new Plan(3, 3, 1, 0, 1, false, 1 << 20, 1 << 20,
-            Duration.ofMinutes(10), Duration.ofMinutes(10), false, new Population(3, 2, 1, 1, 2), Set.of(), 0, 0,
-            Integer.MAX_VALUE, false), diary);
+    final Simulation simulation;
+    final Diary diary;
+    final Cluster cluster;
     final Recorded transfer;
     final int leader;
 
     DivergenceScript() {
+        this(Long.getLong("simulation.seed", 1));
+    }
+
+    DivergenceScript(long seed) {
+        simulation = new Simulation(seed);
+        diary = new Diary(simulation.scheduler(), _ -> {});
+        cluster = new Cluster(simulation, new Plan(3, 3, 1, 0, 1, false, 1 << 20, 1 << 20,
+                Duration.ofMinutes(10), Duration.ofMinutes(10), false, new Population(3, 2, 1, 1, 2), Set.of(), 0, 0,
+                Integer.MAX_VALUE, false), diary);
         cluster.ids().forEach(cluster::start);
         cluster.demand("a cluster that is well", cluster::isWell);
         cluster.scheduler.runFor(Duration.ofSeconds(10));

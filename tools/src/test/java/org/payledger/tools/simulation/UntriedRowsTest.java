@@ -17,14 +17,12 @@ import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.Table;
-import org.payledger.testkit.KnownIssue;
 
 /** Requests that need a wrong row arrive just as its replica begins to serve as the sole source. */
 final class UntriedRowsTest extends DivergenceScript {
     private final List<Integer> followers = List.of((leader + 1) % 3, (leader + 2) % 3);
 
     @Test
-    @KnownIssue(symptom = "\\[the payments from an empty account\\] Expecting no elements .*Applied")
     void aWrongBalanceIsNotSpentAsAMendingEnds() {
         keepBobsSpentBalance();
         assertThat(answersThroughAMending(number -> bobPays("again-" + number, 400)))
@@ -32,13 +30,37 @@ final class UntriedRowsTest extends DivergenceScript {
     }
 
     @Test
-    @KnownIssue(symptom = "\\[the payments from an empty account\\] Expecting no elements .*Applied")
     void aWrongBalanceIsNotSpentAsTheSecondSourceDies() {
         keepBobsSpentBalance();
         copyFromTheLeader(followers.getFirst());
         cluster.machine(followers.getLast()).kill();
         assertThat(answersOf(List.of(start(bobPays("again", 400))))).as("the payments from an empty account")
                 .noneMatch(Outcome.Applied.class::isInstance);
+    }
+
+    @Test
+    void whatSuchAWriteMadeIsNotShownAfterARestart() {
+        keepBobsSpentBalance();
+        copyFromTheLeader(followers.getFirst());
+        cluster.machine(followers.getLast()).kill();
+        assertUnanswered(bobPays("again", 400));
+        for (int node : List.of(leader, followers.getFirst())) {
+            cluster.demand("a checkpoint", host(node).replica().checkpoint()::isDone);
+            cluster.machine(node).kill();
+            cluster.start(node);
+            cluster.scheduler.runFor(Duration.ofSeconds(10));
+        }
+        assertUnanswered(bobPays("again", 400));
+        assertUnanswered(gateway -> gateway.account("ann"));
+        assertThat(host(cluster.leadersOf(0).getFirst()).fitness().problem()).contains("refuses all requests");
+    }
+
+    @Test
+    void anUnconfirmedWriteIsAnsweredOnceTheRowsAreFoundSound() {
+        copyFromTheLeader(followers.getFirst());
+        cluster.machine(followers.getLast()).kill();
+        assertThat(call(bobPays("once", 400))).isInstanceOf(Outcome.Applied.class);
+        assertThat(balanceOfBob()).isEqualTo(100);
     }
 
     private void keepBobsSpentBalance() {

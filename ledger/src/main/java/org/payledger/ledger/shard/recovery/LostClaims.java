@@ -57,6 +57,7 @@ public final class LostClaims implements MoveRecovery {
     private final OwnedSlots ownedSlots;
     private Stored state;
     private int mended;
+    private Register unvouchedNote;
     /** What the shard has to mend whenever it is not sound. */
     private Duty due;
     /** Whether the present entry raised the count of forced quorums by one, and has yet to bring the order's record. */
@@ -68,6 +69,7 @@ public final class LostClaims implements MoveRecovery {
         this.ownedSlots = ownedSlots;
         this.fences = fences;
         this.registers = registers;
+        unvouchedNote = registers.get(Register.UNVOUCHED);
         resending = new ResendingGate(store, header);
         milestones = new MilestoneBook(ownedSlots.shard, store, header);
         dues = new Rows<>(store, Table.REGISTERS, Due.class);
@@ -168,6 +170,10 @@ public final class LostClaims implements MoveRecovery {
         return state.forcedQuorums > 0 || registers.get(Mended.REGISTER).version() > 0;
     }
 
+    public Register unvouchedNote() {
+        return unvouchedNote;
+    }
+
     public Reply getRegister(String name) {
         return new Reply.Value(
                 name.equals(Mended.FENCES_REGISTER) ? Mended.ofFences(fences.doubts()) : registers.get(name));
@@ -178,6 +184,8 @@ public final class LostClaims implements MoveRecovery {
                 || (command.name().equals(Mended.REGISTER) && header.follows(RuleVersion.V0_6));
         if (needsPassword && fences.barsFrame()) return fences.refusal();
         Reply reply = registers.set(command);
+        if (reply instanceof Reply.Value(Register set) && command.name().equals(Register.UNVOUCHED))
+            unvouchedNote = set;
         if (reply instanceof Reply.Value(Register set) && command.name().equals(Mended.REGISTER)) {
             boolean wasSound = isSound();
             mended = Mended.count(set);

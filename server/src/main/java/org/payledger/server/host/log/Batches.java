@@ -74,16 +74,6 @@ public final class Batches {
         return state.get().shard().prefetcher().prefetch(batch.calls(), batch::beginOn);
     }
 
-    /** Applies a frame to a copy of the shard, as if it were logged now. */
-    Consumer<Shard> rehearsalOf(Frame frame) {
-        Batch batch = trialOf(frame);
-        return copy -> {
-            batch.beginOn(copy);
-            copy.apply(frame.calls(), true);
-            copy.end();
-        };
-    }
-
     private Batch trialOf(Frame frame) {
         Shard shard = state.get().shard();
         long now = dateFor(status.get()).map(EntryDate::micros).orElse(shard.clock());

@@ -4,17 +4,13 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.payledger.codec.Decoder;
 import org.payledger.consensus.Replica;
 import org.payledger.ledger.shard.Shard;
-import org.payledger.ledger.shard.keys.Resends;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.server.host.log.Caller.Refusal;
 import org.payledger.storage.NotFetched;
@@ -24,29 +20,40 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Has a leader read an entry's rows before it logs the entry. One that no replica can apply would stop the shard, and once
- * it is logged it cannot be left out. It belongs to the replica's loop.
+ * it is logged it cannot be left out. While it needs {@link Rehearsals}, it logs one entry at a time, and only as that was rehearsed.
+ * It belongs to the replica's loop.
  */
 public final class ReadAhead implements Proposals.Log {
     private static final Logger LOG = LoggerFactory.getLogger(ReadAhead.class);
+    /** No store has this count of layer changes. */
+    private static final long NOT_FETCHED = -1;
 
     /** @param layerChanges the store's count before the entry's rows were read */
     private record Fetched(byte[] entry, long layerChanges) {}
 
+    private record Proposal(List<Frame> frames, List<Caller> callers) {}
+
     private final ShardState state;
+    private final Rehearsals rehearsals;
     private final Replica<List<Caller>> replica;
     private final Function<List<Frame>, @Nullable Batch> batches;
     private final Consumer<byte[]> whenLogged;
     private final Runnable whenDropped;
     /** The latest entries that it has logged, and that have yet to be applied. */
     private final ArrayDeque<Fetched> fetched = new ArrayDeque<>();
+    /** The first is being rehearsed. */
+    private final ArrayDeque<Proposal> unrehearsed = new ArrayDeque<>();
+    private List<Caller> rehearsedCallers = List.of();
+    private int rehearsedFindings;
 
     /**
      * @param batches makes an entry as of now, or gives null if none may be logged
      * @param whenDropped hears of an entry that was taken, and then not logged after all
      */
-    public ReadAhead(ShardState state, Replica<List<Caller>> replica, Function<List<Frame>, @Nullable Batch> batches,
-            Consumer<byte[]> whenLogged, Runnable whenDropped) {
+    public ReadAhead(ShardState state, Replica<List<Caller>> replica, Rehearsals rehearsals,
+            Function<List<Frame>, @Nullable Batch> batches, Consumer<byte[]> whenLogged, Runnable whenDropped) {
         this.state = state;
+        this.rehearsals = rehearsals;
         this.replica = replica;
         this.batches = batches;
         this.whenLogged = whenLogged;
@@ -55,6 +62,11 @@ public final class ReadAhead implements Proposals.Log {
 
     @Override
     public boolean propose(List<Frame> frames, List<Caller> callers) {
+        if (rehearsals.areNeeded()) {
+            unrehearsed.add(new Proposal(frames, callers));
+            if (unrehearsed.size() == 1) rehearse(unrehearsed.getFirst());
+            return true;
+        }
         Batch batch = batches.apply(frames);
         if (batch == null) return false;
         long layerChanges;
@@ -64,14 +76,16 @@ public final class ReadAhead implements Proposals.Log {
             Consumer<StoreReader> missing = open.shard().prefetcher().prefetch(batch.calls(), batch::beginOn);
             if (missing != null) {
                 var failure = new AtomicReference<RuntimeException>();
-                Map<Integer, RuntimeException> fatal = new ConcurrentHashMap<>();
+                List<@Nullable RuntimeException> fatal = new ArrayList<>();
                 Function<StoreReader, Shard> copies = open.shard().copies();
                 state.fetch(view -> {
                     try {
                         missing.accept(view);
                     } catch (RuntimeException e) {
                         failure.set(e);
-                        if (!(e instanceof ViewTakenBack)) findFatal(batch, () -> copies.apply(view), fatal);
+                        // A fetch rehearses only some commands, so its failure may not be the entry's.
+                        if (!(e instanceof ViewTakenBack))
+                            fatal.addAll(Rehearsals.failuresOf(batch, () -> copies.apply(view)));
                     }
                 }, () -> afterFetch(frames, callers, layerChanges, failure.get(), fatal));
                 return true;
@@ -93,48 +107,83 @@ public final class ReadAhead implements Proposals.Log {
         return entry.arrayOffset() == 0 && fetched.removeIf(each -> each.entry == entry.array());
     }
 
-    /**
-     * A fetch rehearses only some commands, so its failure may not be the entry's. This applies the whole frames in turn, and
-     * notes each that throws under its index. Those after it get a new copy.
-     */
-    private static void findFatal(Batch batch, Supplier<Shard> copies, Map<Integer, RuntimeException> fatal) {
-        List<Decoder> frames = batch.calls();
-        Shard copy = null;
-        for (int i = 0; i < frames.size(); i++) {
-            try {
-                if (copy == null) {
-                    copy = copies.get();
-                    batch.beginOn(copy);
-                }
-                copy.apply(frames.get(i), false, Resends.NO_ID);
-                if (i == frames.size() - 1) copy.end();
-            } catch (RuntimeException e) {
-                fatal.put(i, e);
-                copy = null;
+    /** Waits until the whole log has been applied. */
+    private void rehearse(Proposal proposal) {
+        long index = replica.lastIndex();
+        replica.read(() -> {
+            Batch batch = batches.apply(proposal.frames);
+            if (batch == null) {
+                endRehearsal(proposal, false);
+                return;
+            }
+            int findings = rehearsals.findings();
+            rehearsals.ofEntry(batch).thenAccept(refusals -> {
+                if (refusals.stream().anyMatch(Objects::nonNull)) rehearseTheRest(proposal, refusals);
+                else if (replica.lastIndex() != index || rehearsals.findings() != findings) rehearse(proposal);
+                else
+                    logRehearsed(proposal, batch);
+            });
+        }, () -> endRehearsal(proposal, false));
+    }
+
+    private void logRehearsed(Proposal proposal, Batch batch) {
+        rehearsedCallers = proposal.callers;
+        rehearsedFindings = rehearsals.findings();
+        endRehearsal(proposal, log(batch, proposal.callers, NOT_FETCHED));
+    }
+
+    /** Whether the entry that is being applied for these callers was rehearsed against all that is known now. Only one such is ever on its way. */
+    @SuppressWarnings("ReferenceEquality")
+    public boolean hasRehearsed(@Nullable List<Caller> callers) {
+        return callers != null && callers == rehearsedCallers && rehearsals.findings() == rehearsedFindings;
+    }
+
+    private void rehearseTheRest(Proposal proposal, List<@Nullable Refusal> refusals) {
+        Proposal rest = new Proposal(new ArrayList<>(), new ArrayList<>());
+        for (int i = 0; i < proposal.frames.size(); i++) {
+            Refusal why = refusals.get(i);
+            if (why != null) {
+                proposal.callers.get(i).refuse(why);
+            } else {
+                rest.frames.add(proposal.frames.get(i));
+                rest.callers.add(proposal.callers.get(i));
             }
         }
+        if (rest.frames.isEmpty() || rest.frames.size() == proposal.frames.size()) endRehearsal(rest, false);
+        else
+            rehearse(rest);
+    }
+
+    private void endRehearsal(Proposal proposal, boolean isLogged) {
+        if (!isLogged) drop(proposal.callers);
+        unrehearsed.removeFirst();
+        if (!unrehearsed.isEmpty()) rehearse(unrehearsed.getFirst());
     }
 
     /** After damage, all frames come again and go through {@link Trials} one by one. Otherwise only the fatal ones are refused. */
     private void afterFetch(List<Frame> frames, List<Caller> callers, long layerChanges,
-            @Nullable RuntimeException failure, Map<Integer, RuntimeException> fatal) {
+            @Nullable RuntimeException failure, List<@Nullable RuntimeException> fatal) {
         boolean damaged = failure != null
-                && (replica.reportFault(failure) || fatal.values().stream().anyMatch(replica::reportFault));
+                && (replica.reportFault(failure) || fatal.stream().filter(Objects::nonNull).anyMatch(replica::reportFault));
         List<Frame> sound = new ArrayList<>();
         List<Caller> waiting = new ArrayList<>();
         for (int i = 0; i < frames.size(); i++) {
-            if (!damaged && fatal.containsKey(i)) {
-                if (!(fatal.get(i) instanceof NotFetched))
-                    LOG.error("A frame of commands failed in its rehearsal, so it is not logged", fatal.get(i));
+            RuntimeException thrown = fatal.isEmpty() ? null : fatal.get(i);
+            if (!damaged && thrown != null) {
+                if (!(thrown instanceof NotFetched))
+                    LOG.error("A frame of commands failed in its rehearsal, so it is not logged", thrown);
                 callers.get(i).refuse(Refusal.OVERLOADED);
             } else {
                 sound.add(frames.get(i));
                 waiting.add(callers.get(i));
             }
         }
-        Batch batch = damaged || sound.isEmpty() ? null : batches.apply(sound);
-        if (batch != null && log(batch, waiting, layerChanges)) return;
-        waiting.forEach(caller -> caller.refuse(Refusal.NOT_LEADER));
+        Batch batch = damaged || sound.isEmpty() || rehearsals.areNeeded() ? null : batches.apply(sound);
+        if (batch == null || !log(batch, waiting, layerChanges)) drop(waiting);
+    }
+
+    private void drop(List<Caller> callers) {
+        callers.forEach(caller -> caller.refuse(Refusal.NOT_LEADER));
         whenDropped.run();
     }
 

@@ -20,6 +20,7 @@ import org.payledger.server.host.log.Caller;
 import org.payledger.server.host.log.Caller.Refusal;
 import org.payledger.server.host.log.CheckedFrame;
 import org.payledger.server.host.log.Frame;
+import org.payledger.server.host.log.Rehearsals;
 import org.payledger.server.host.log.ShardState;
 import org.payledger.server.host.verification.Opinion;
 import org.payledger.server.host.verification.Poll.Verdict;
@@ -62,6 +63,7 @@ public final class Reads {
     private final ShardState state;
     private final Replica<?> replica;
     private final ReplyVerifier verifier;
+    private final Rehearsals rehearsals;
     private final Cadence cadence;
     private final Answerer answerer;
     private final ArrayDeque<Read> waiting = new ArrayDeque<>();
@@ -79,7 +81,9 @@ public final class Reads {
     private int roundFrames = MAX_ROUND_FRAMES;
     private boolean deferred;
 
-    public Reads(int shard, Loop loop, ShardState state, Replica<?> replica, ReplyVerifier verifier, Cadence cadence) {
+    public Reads(int shard, Loop loop, ShardState state, Replica<?> replica, ReplyVerifier verifier,
+            Rehearsals rehearsals, Cadence cadence) {
+        this.rehearsals = rehearsals;
         this.shard = shard;
         this.loop = loop;
         this.state = state;
@@ -202,6 +206,7 @@ public final class Reads {
         private int unanswered;
         private boolean proved;
         private boolean failed;
+        private boolean rehearsing;
 
         Round(List<Read> reads, boolean alone) {
             this.alone = alone;
@@ -229,6 +234,7 @@ public final class Reads {
             if (open != state.ifOpen()) fail();
             if (failed) return;
             time = state.get().shard().clock();
+            if (rehearsals.areNeeded()) rehearse();
             long start = loop.nanoTime();
             int begun = 0;
             do {
@@ -238,6 +244,18 @@ public final class Reads {
             else if (begun == roundFrames) roundFrames = Math.min(MAX_ROUND_FRAMES, 2 * roundFrames);
             for (Part part : parts.subList(begun, parts.size()).reversed())
                 part.giveBack();
+        }
+
+        private void rehearse() {
+            rehearsing = true;
+            rehearsals.ofQueries(parts.stream().map(Part::frame).toList()).thenAccept(refusals -> {
+                for (int i = 0; i < parts.size(); i++) {
+                    Refusal why = refusals.get(i);
+                    if (why != null) parts.get(i).refuse(why);
+                }
+                rehearsing = false;
+                parts.forEach(Part::replyIfDue);
+            });
         }
 
         private void endProof(boolean leads) {
@@ -367,7 +385,7 @@ public final class Reads {
             void replyIfDue() {
                 byte[] answer = replies;
                 Verdict decided = hash == Opinion.NO_HASH ? Verdict.CONFIRMED : verdict;
-                if (gone || !proved || answer == null || decided == null) return;
+                if (gone || !proved || rehearsing || answer == null || decided == null) return;
                 switch (decided) {
                     case CONFIRMED -> {
                         leave();

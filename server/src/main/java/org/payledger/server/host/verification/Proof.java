@@ -101,6 +101,11 @@ public final class Proof implements ReplyVerifier.Fallback, FullCheck.Owner {
         return company == Company.CONFIRMS;
     }
 
+    /** Whether an answer that may be given now also shows that no earlier entry has used a wrong row. */
+    public boolean vouchesForAll() {
+        return isConfirmed() || (!isAwaited() && wrongRows.isEmpty());
+    }
+
     /** Whether a checkpoint that is taken now may carry the store's proof. */
     public Integrity.Handover handover() {
         if (isContested.getAsBoolean()) return Integrity.Handover.NEVER;
