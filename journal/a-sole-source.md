@@ -16,7 +16,7 @@ A wrong row then reached callers. Worse, the copies matched their source in the 
 | Mend the row from the journal | A payment's state has parts that no record holds, and the audit would then share logic with the code that posts |
 | **Run the audit's pass, and refuse only the frames that read a row which it names** | Chosen |
 
-The pass samples nothing. While it has found anything, each frame is rehearsed on a copy of the shard before it is logged or answered, as on a damaged replica. A scan that passes the place of a missing row is refused too.
+The pass samples nothing. While it has found anything, each entry and each read is [rehearsed on the very state that it runs on](bugs/rehearsal-passes-during-a-mending.md), and a shard that may have used the row already stops. A scan that passes the place of a missing row is refused too.
 Nothing is stored: a new leader or a restarted one checks again. A copy that has only matched the others stays a copy until its own pass is clean.
 
 ## Waiting for it

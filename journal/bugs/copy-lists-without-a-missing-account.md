@@ -7,7 +7,7 @@ copies that replica to both followers, and demands that a list of balances is re
 counts only once it stands alone. While the read waited for the followers, the copy came to stand alone, took up those findings and ended its check. `Proof.vouch` then saw a check that had ended, and let the answer go.
 A trace of three failing seeds showed no findings when the read came, and three at its answer.
 
-**Fix.** `Trials` refuses any answer if a row has been found wrong since its frame came, and the gateway sends the frame again. That holds for reads and writes, with or without followers,
+**Fix.** `Rehearsals` refuses any answer if a row has been found wrong since its frame came, and the gateway sends the frame again. That holds for reads and writes, with or without followers,
 and whether the frame was rehearsed against fewer findings or not at all.
 
 **Tests.** `SoleSourceTest.aReadIsRefusedIfAWrongRowIsFoundWhileItWaitsForTheCopies` failed with each of six seeds before. With the seeds 1 to 240, the first test now passes 227 times and gives no list.

@@ -46,7 +46,7 @@ public final class Shard {
     private final ReplyHash replyHash = new ReplyHash();
     private final Resends resends = new Resends();
     private final Cuts cuts = new Cuts();
-    private long refusals;
+    private long outcomes;
 
     /** @param genesis the slot map that the ledger was made with, also for a shard that is added later */
     public Shard(int number, LedgerRules rules, SlotMap genesis, Store rows) {
@@ -162,8 +162,9 @@ public final class Shard {
         }
         if (reply) replies.start();
         while (in.hasMore()) {
+            long position = state.journal.lastPosition();
             Reply answer = resends.next(replyHash.add(commands.applyNext(in), state.store));
-            if (answer instanceof Reply.Refused) refusals++;
+            if (answer instanceof Reply.Refused || state.journal.lastPosition() != position) outcomes++;
             if (reply && !replies.isFull()) replies.addToCommand(answer);
             state.book.saveIfFull();
         }
@@ -216,9 +217,9 @@ public final class Shard {
         return replyHash.take();
     }
 
-    /** A count of this replica's own, which rises with each record and each refusal of a command. */
+    /** How many commands have made a record or been refused since it was opened. */
     public long outcomes() {
-        return state.journal.lastPosition() + refusals;
+        return outcomes;
     }
 
     /** The register {@link Register#UNVOUCHED}, from memory. */

@@ -108,7 +108,8 @@ final class SoleFuzzTest {
                     continue;
                 }
                 askAny(step);
-                cluster.scheduler.runFor(Duration.ofNanos(random.nextInt(random.nextBoolean() ? 2_000_000 : 400_000_000)));
+                cluster.scheduler
+                        .runFor(Duration.ofNanos(random.nextInt(random.nextBoolean() ? 2_000_000 : 400_000_000)));
             }
             cluster.scheduler.runFor(Duration.ofSeconds(15));
         }
@@ -132,7 +133,8 @@ final class SoleFuzzTest {
                 case 4 -> ask(payment("p" + step, "bob", "ann", 400), outcome -> outcome instanceof Outcome.Refused
                         && outcome.toString().toLowerCase(Locale.ROOT).contains("insufficient"));
                 default -> ask(
-                        gateway -> gateway.createAccount(new AccountDefinition("bob", AccountKind.CUSTOMER, "USD", 77, 0)),
+                        gateway -> gateway
+                                .createAccount(new AccountDefinition("bob", AccountKind.CUSTOMER, "USD", 77, 0)),
                         outcome -> !(outcome instanceof Outcome.Applied));
             }
         }
@@ -153,7 +155,8 @@ final class SoleFuzzTest {
                     .enter(cluster.scheduler.random(), gateway::complete);
         }
 
-        private static Function<Gateway, CompletableFuture<Outcome<Recorded>>> payment(String key, String from, String to,
+        private static Function<Gateway, CompletableFuture<Outcome<Recorded>>> payment(String key, String from,
+                String to,
                 long amount) {
             return gateway -> gateway.submit(key, new Order.Transfer(from, to, amount, "USD", Metadata.NONE));
         }

@@ -17,6 +17,7 @@ import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.Table;
+import org.payledger.testkit.KnownIssue;
 
 /** Requests that need a wrong row arrive just as its replica begins to serve as the sole source. */
 final class UntriedRowsTest extends DivergenceScript {
@@ -53,6 +54,24 @@ final class UntriedRowsTest extends DivergenceScript {
         assertUnanswered(bobPays("again", 400));
         assertUnanswered(gateway -> gateway.account("ann"));
         assertThat(host(cluster.leadersOf(0).getFirst()).fitness().problem()).contains("refuses all requests");
+    }
+
+    @Test
+    @KnownIssue(symptom = "\\[the payee's balance\\] Expecting .*1400")
+    void whatSuchAWriteMadeIsNotShownAfterACheckpointAndARestartThatFollowAtOnce() {
+        keepBobsSpentBalance();
+        copyFromTheLeader(followers.getFirst());
+        cluster.machine(followers.getLast()).kill();
+        start(bobPays("again", 400));
+        cluster.scheduler.runFor(Duration.ofMillis(30));
+        List<Integer> twins = List.of(leader, followers.getFirst());
+        twins.forEach(node -> cluster.demand("a checkpoint", host(node).replica().checkpoint()::isDone));
+        twins.forEach(node -> cluster.machine(node).kill());
+        twins.forEach(cluster::start);
+        cluster.scheduler.runFor(Duration.ofSeconds(20));
+        var shown = answersOf(List.of(start(gateway -> gateway.account("ann")))).stream()
+                .map(account -> account.orElseThrow().available().longValueExact()).toList();
+        assertThat(shown).as("the payee's balance").isSubsetOf(1_000L);
     }
 
     @Test

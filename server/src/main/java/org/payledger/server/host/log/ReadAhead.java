@@ -164,7 +164,8 @@ public final class ReadAhead implements Proposals.Log {
     private void afterFetch(List<Frame> frames, List<Caller> callers, long layerChanges,
             @Nullable RuntimeException failure, List<@Nullable RuntimeException> fatal) {
         boolean damaged = failure != null
-                && (replica.reportFault(failure) || fatal.stream().filter(Objects::nonNull).anyMatch(replica::reportFault));
+                && (replica.reportFault(failure)
+                        || fatal.stream().filter(Objects::nonNull).anyMatch(replica::reportFault));
         List<Frame> sound = new ArrayList<>();
         List<Caller> waiting = new ArrayList<>();
         for (int i = 0; i < frames.size(); i++) {
