@@ -15,6 +15,7 @@ import org.payledger.server.archive.Restoration;
 import org.payledger.server.archive.RestorePoint;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.simulator.Simulation;
+import org.payledger.testkit.KnownIssue;
 import org.payledger.tools.chaos.history.Operation.ReadAccount;
 import org.payledger.tools.chaos.history.Operation.Transfer;
 import org.payledger.tools.chaos.history.Reply;
@@ -88,6 +89,18 @@ final class RemoteHistoryTest {
     }
 
     @Test
+    void newKeysGoOnAfterARestartWhileTheSourceIsDown() {
+        assertNewKeysGoOnAfterARestartWithoutTheSource();
+    }
+
+    @Test
+    @KnownIssue(symptom = "\\[the answer to a new key\\]")
+    void anEarlierRetryOfAnOldKeyDoesNotStopNewKeysAfterARestart() {
+        assertThat(deposit("deposit-0").replayed()).isTrue();
+        assertNewKeysGoOnAfterARestartWithoutTheSource();
+    }
+
+    @Test
     void restartsAndANewCopyGoOnWithTheFetch() {
         deposit("new");
         for (int checkpoints = 0; checkpoints < 4; checkpoints++) {
@@ -123,6 +136,24 @@ final class RemoteHistoryTest {
         restored.demand("a checkpoint", () -> !restored.bucket.store.namesWith(".manifest").isEmpty());
         restored.scheduler.runFor(Duration.ofSeconds(10));
         assertThat(problems()).noneMatch(problem -> problem.contains("fetch"));
+    }
+
+    private void assertNewKeysGoOnAfterARestartWithoutTheSource() {
+        deposit("first");
+        restored.ids().forEach(id -> restored.invariants.excuse(id, Invariants.Excuse.DISK_ERRORS));
+        source.isDown = true;
+        assertThat(deposit("new").replayed()).isFalse();
+        restored.ids().forEach(id -> restored.machine(id).kill());
+        restored.ids().forEach(restored::start);
+        var ofNewKey = new CompletableFuture<Reply>();
+        callers.send(transfer("newer"), ofNewKey::complete);
+        restored.scheduler.runFor(Duration.ofSeconds(60));
+        boolean wasAnswered = ofNewKey.isDone();
+
+        source.isDown = false;
+        callers.awaitAnswers();
+        assertEveryOldKeyReplays(3);
+        assertThat(wasAnswered).as("the answer to a new key").isTrue();
     }
 
     private void fetchAll() {
