@@ -30,6 +30,7 @@ record UnmatchedCheck(History history, Listing.Exceptions listing, Listed listed
         datedFacts(journal);
         Set<ListedException> explained = new HashSet<>(forgottenAccounts());
         Map<String, Long> captured = fullCaptures();
+        Set<String> decided = decidedCharges();
         for (Exchange exchange : history.exchanges()) {
             if (!(exchange.operation() instanceof Notify notify)) continue;
             if (notify.payment() != null && outcomes.madeBy(notify.payment()) instanceof Operation.PlaceHold hold
@@ -38,6 +39,7 @@ record UnmatchedCheck(History history, Listing.Exceptions listing, Listed listed
                 continue;
             }
             explained.addAll(underItsCharge(exchange, notify, captured));
+            explained.addAll(stillWaiting(exchange, notify, decided));
             if (exchange.reply().status() == 200) continue;
             String key = notify.paymentKey();
             Known payment = payments.namedBy(notify, exchange.sent());
@@ -99,6 +101,29 @@ record UnmatchedCheck(History history, Listing.Exceptions listing, Listed listed
                 times.merge(event.charge(), exchange.answered(), Math::min);
         }
         return times;
+    }
+
+    /** The charges of which a capture or a failure was sent, whatever the answer. */
+    private Set<String> decidedCharges() {
+        Set<String> charges = new HashSet<>();
+        for (Exchange exchange : history.exchanges()) {
+            if (exchange.operation() instanceof Notify notify
+                    && notify.channel() instanceof Operation.Channel.Stripe event
+                    && (event.captured() > 0 || notify.fact().equals(Fact.FAILED)))
+                charges.add(event.charge());
+        }
+        return charges;
+    }
+
+    /** A refund or a dispute that was answered as an exception stays listed, if nothing ever tells its charge's outcome. */
+    private List<ListedException> stillWaiting(Exchange exchange, Notify notify, Set<String> decided) {
+        if (!(notify.channel() instanceof Operation.Channel.Stripe event) || decided.contains(event.charge())
+                || notify.fact().part() == null || !exchange.reply().isException())
+            return List.of();
+        List<ListedException> rows = listed.about(event.charge()).stream()
+                .filter(Matter.about("unmatched", notify.fact())::is).toList();
+        findings.expect(EXCEPTIONS, !rows.isEmpty(), () -> "never listed: " + exchange);
+        return rows;
     }
 
     /**

@@ -19,6 +19,11 @@ public record Reply(int status, boolean replayed, byte[] body) {
         return status / 100 == 2;
     }
 
+    /** Whether Stripe's endpoint has acknowledged an event, and says that it has listed an exception for it. */
+    public boolean isException() {
+        return status == 200 && Views.JSON.readTree(body).path("status").stringValue("").equals("exception");
+    }
+
     /** The refusal's code, or the empty string for a success. */
     public String code() {
         return succeeded() ? "" : as(Views.Problem.class).code();

@@ -10,6 +10,7 @@ import static org.payledger.tools.chaos.check.Story.refused;
 import static org.payledger.tools.chaos.check.Story.shown;
 
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -167,6 +168,25 @@ final class ExceptionCheckTest {
                 waited);
         holds(story.apply(refunded, captured));
         breaks(EXCEPTIONS, story.apply(captured, refunded));
+    }
+
+    @Test
+    void aRefundStaysListedOnlyIfNothingTellsItsChargesOutcome() {
+        Fact refund = Fact.ofRefund("succeeded", "re", 100);
+        var refunded = new Notify("evt1", "pay_1", null, refund,
+                new Operation.Channel.Stripe("ch", 1, 600, 0, 0, "USD"));
+        var captured = new Notify("evt2", "pay_1", null, Fact.SUCCEEDED,
+                new Operation.Channel.Stripe("ch", 1, 600, 600, 0, "USD"));
+        ListedException waits = open("unmatched", "ch", "refund.succeeded re for 100 USD");
+        Supplier<Story> sent = () -> new Story().ask(refunded, shown(200, Map.of("status", "exception")));
+        Supplier<Story> applied = () -> sent.get().ask(captured, accepted(200)).postFact(Fact.SUCCEEDED, "ann 0")
+                .postFact(refund, "ann 100, shop -90, fees:USD -10");
+        holds(listing(sent.get(), waits));
+        breaks(EXCEPTIONS, listing(sent.get()));
+        breaks(EXCEPTIONS, listing(sent.get(), waits, open("unmatched", "ch", "refund.succeeded other for 100 USD")));
+        breaks(EXCEPTIONS, listing(new Story().ask(refunded, shown(200, Map.of("status", "applied"))), waits));
+        holds(listing(applied.get()));
+        breaks(EXCEPTIONS, listing(applied.get(), waits));
     }
 
     private static Notify success(int dated) {
