@@ -356,7 +356,6 @@ final class LedgerTimeTest extends LedgerTimeScript {
     }
 
     @Test
-    @KnownIssue(symptom = "cluster advance-time")
     void twoQuickRestartsOfAllNodesNeedNoOperator() {
         Cluster cluster = started(Plan.calm());
         openAccounts(cluster);
@@ -369,6 +368,29 @@ final class LedgerTimeTest extends LedgerTimeScript {
             assertApplied(cluster, "top-up " + stop, new Order.Transfer("funding:USD", "ann", 1, "USD", Metadata.NONE));
         }
         assertApplied(cluster, "capture", capture);
+    }
+
+    /** The runs between the stops are too short to be saved, and the clocks hide the last stop. */
+    @Test
+    void aStopAfterQuickRestartsIsMeasuredThoughTheClocksGoBack() {
+        Cluster cluster = started(Plan.calm());
+        openAccounts(cluster);
+        assertApplied(cluster, "more", new Order.Transfer("funding:USD", "ann", 10, "USD", Metadata.NONE));
+        Order late = captureOf(cluster, "late", 30);
+        Order timely = captureOf(cluster, "timely", 60);
+        cluster.scheduler.runFor(Duration.ofSeconds(3));
+        for (int stop = 0; stop < 2; stop++) {
+            cluster.ids().forEach(id -> cluster.machine(id).kill());
+            cluster.ids().forEach(cluster::start);
+            cluster.demand("a leader", () -> !cluster.leadersOf(0).isEmpty());
+            assertApplied(cluster, "top-up " + stop, new Order.Transfer("funding:USD", "ann", 1, "USD", Metadata.NONE));
+        }
+        cluster.ids().forEach(id -> cluster.machine(id).kill());
+        cluster.scheduler.runFor(Duration.ofSeconds(40));
+        shiftClocks(cluster, Duration.ofSeconds(-40));
+        started(cluster);
+        assertThatThrownBy(() -> call(cluster, gateway -> gateway.submit("late capture", late))).hasMessage(IN_DOUBT);
+        assertApplied(cluster, "capture", timely);
     }
 
     private static List<Integer> followersOf(Cluster cluster) {

@@ -122,8 +122,9 @@ public final class Batches {
 
     public void follow(Batch batch) {
         noteDoubt(batch.doubtedMicros());
-        if (batch.stopwatch() != null)
-            timekeeper.follow(batch.stopwatch(), batch.clockMicros(), steadyMicros());
+        if (batch.stopwatch() == null) return;
+        timekeeper.follow(batch.stopwatch(), batch.clockMicros(), steadyMicros());
+        if (batch.lapsed() != null) timekeeper.relate(batch.stopwatch(), batch.lapsed());
     }
 
     public Optional<EntryDate> dateFor(ReplicaStatus replica) {

@@ -60,6 +60,8 @@ public final class Timekeeper {
     private @Nullable Stopwatch applied;
     /** What this node and others have {@linkplain KeptSightings kept} across their restarts, by run, the latest heard last. */
     private final SequencedMap<Long, Step> recalled = new LinkedHashMap<>();
+    /** For the log's latest runs, what the run before each read as it began. */
+    private final SequencedMap<Long, Stopwatch> origins = new LinkedHashMap<>();
 
     public Timekeeper(int shard, LongSupplier random) {
         this.shard = shard;
@@ -73,6 +75,13 @@ public final class Timekeeper {
         if (known.written.run() == reading.run())
             step = known.with(reading, dateMicros, Math.max(reading.micros(), known.microsAt(nowMicros)), nowMicros);
         else if (known.own) step = null;
+    }
+
+    /** Notes an entry that has a reading of two runs. The earlier then measures the later, which may end before any node has saved it. */
+    public synchronized void relate(Stopwatch reading, Stopwatch earlier) {
+        if (reading.run() == earlier.run() || origins.containsKey(reading.run())) return;
+        origins.putLast(reading.run(), new Stopwatch(earlier.run(), earlier.micros() - reading.micros()));
+        if (origins.size() > MOST_RECALLED) origins.pollFirstEntry();
     }
 
     /** Notes that an entry has been applied, whoever proposed it. Returns whether it begins a run that is unknown here. */
@@ -185,8 +194,21 @@ public final class Timekeeper {
                 || (step != null && step.written.run() == last.run())) {
             return seen;
         }
-        Step kept = recalled.get(last.run());
-        return kept == null ? seen : new Stopwatch(last.run(), kept.microsAt(nowMicros));
+        // What the run that is tried read as the last entry's began. A leader may return to an earlier run, so origins can form a circle.
+        Stopwatch origin = new Stopwatch(last.run(), 0);
+        for (int tried = 0; origin != null && tried <= origins.size(); tried++) {
+            Step measure = measureOf(origin.run());
+            if (measure != null) return new Stopwatch(last.run(), measure.microsAt(nowMicros) - origin.micros());
+            Stopwatch earlier = origins.get(origin.run());
+            origin = earlier == null ? null : new Stopwatch(earlier.run(), earlier.micros() + origin.micros());
+        }
+        return seen;
+    }
+
+    private @Nullable Step measureOf(long run) {
+        if (lapsed != null && lapsed.written.run() == run) return lapsed;
+        Step kept = recalled.get(run);
+        return kept == null && step != null && step.written.run() == run ? step : kept;
     }
 
     private @Nullable Step stepAt(long nowMicros) {

@@ -37,6 +37,22 @@ class TimekeeperTest {
     }
 
     @Test
+    void aRunThatThisReplicaMissedIsMeasuredByTheOneBeforeIt() {
+        keeper.heard(ofLeader(3, 0), 0, 0);
+        keeper.relate(new Stopwatch(4, 10), new Stopwatch(3, 110));
+        keeper.relate(new Stopwatch(5, 0), new Stopwatch(4, 200));
+        assertThat(keeper.readLapsed(900, new Stopwatch(4, 50))).isEqualTo(new Stopwatch(4, 800));
+        assertThat(keeper.readLapsed(900, new Stopwatch(5, 50))).isEqualTo(new Stopwatch(5, 600));
+    }
+
+    @Test
+    void runsThatOnlyMeasureEachOtherMeasureNothing() {
+        keeper.relate(new Stopwatch(4, 0), new Stopwatch(3, 100));
+        keeper.relate(new Stopwatch(3, 300), new Stopwatch(4, 200));
+        assertThat(keeper.readLapsed(900, new Stopwatch(3, 350))).isNull();
+    }
+
+    @Test
     void anEntryThatIsAppliedLateLosesNoTime() {
         keeper.heard(ofLeader(3, 0), 0, 0);
         apply(3, 100, 20 * SECOND);
