@@ -15,6 +15,7 @@ import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Outcome;
+import org.payledger.ledger.model.PayoutTerms;
 import org.payledger.ledger.model.Recorded;
 
 /** Payments, refunds, notices and payouts that race on a few split merchants and a fee account, all nearly empty. */
@@ -37,6 +38,11 @@ final class Bazaar {
         for (int i = 0; i < MERCHANTS; i++) {
             world.await(gateway.createAccount(new AccountDefinition("m" + i, AccountKind.MERCHANT, USD, 0, 0)));
         }
+    }
+
+    void setTerms(World world, PayoutTerms terms) {
+        for (int i = 0; i < MERCHANTS; i++)
+            world.await(world.newGateway().submit("t" + i, new Order.SetTerms("m" + i, terms, Metadata.NONE)));
     }
 
     void story() {

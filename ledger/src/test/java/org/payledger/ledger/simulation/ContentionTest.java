@@ -17,8 +17,10 @@ import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Outcome;
+import org.payledger.ledger.model.PayoutTerms;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.TransactionId;
+import org.payledger.testkit.KnownIssue;
 
 /** A backlog of debits on nearly empty, split accounts, whose callers keep retrying, must drain. */
 @Tag("slow")
@@ -52,6 +54,18 @@ final class ContentionTest {
         World world = new World(1, LedgerRules.defaults(1), 8, 0);
         StarvedCluster cluster = new StarvedCluster(world, 3, 100, 100_000);
         new Bazaar(world, cluster).legsRush(world, 1000);
+        assertDrains(world, cluster, 90, 100);
+    }
+
+    /** The limits are those that five times as many keep without terms. */
+    @Test
+    @KnownIssue(symptom = "PartAndSales.*to be less than")
+    void transactionsThatEachDebitThreeMerchantsWithTermsNeedFewCalls() {
+        World world = new World(1, LedgerRules.defaults(1), 8, 0);
+        StarvedCluster cluster = new StarvedCluster(world, 3, 100, 100_000);
+        Bazaar bazaar = new Bazaar(world, cluster);
+        bazaar.setTerms(world, new PayoutTerms(0, 1, 9));
+        bazaar.legsRush(world, 200);
         assertDrains(world, cluster, 90, 100);
     }
 
