@@ -12,8 +12,10 @@ import org.junit.jupiter.api.Test;
 import org.payledger.tools.chaos.history.Listing;
 import org.payledger.tools.chaos.history.Operation.Channel;
 import org.payledger.tools.chaos.history.Operation.Notify;
+import org.payledger.tools.chaos.history.Operation.Transfer;
 import org.payledger.tools.chaos.load.Acquirers;
 import org.payledger.tools.chaos.load.Clients;
+import org.payledger.tools.chaos.load.PayoutTermsStory;
 
 /** A quick share of the seeds. {@link Seeds} runs more. */
 final class SimulationTest {
@@ -121,6 +123,17 @@ final class SimulationTest {
                                 statuses.add(exchange.reply().status());
                         })));
         assertThat(statuses).contains(200);
+    }
+
+    @Test
+    void keepsEveryPromiseWhenMerchantsHavePayoutTerms() {
+        Set<Integer> statuses = ConcurrentHashMap.newKeySet();
+        LongStream.range(0, 4).parallel().forEach(number -> Run.of(PayoutTermsStory.FIRST_SEED + number, _ -> {},
+                history -> history.exchanges().forEach(exchange -> {
+                    if (exchange.operation() instanceof Transfer payout && payout.from().startsWith("termed-"))
+                        statuses.add(exchange.reply().status());
+                })));
+        assertThat(statuses).contains(201, 402);
     }
 
     /** Half of the seeds lose writes. */
