@@ -99,7 +99,7 @@ final class Slowness {
         Optional<Integer> moved = heir.or(() -> betterGateway(map, shard, slowness, candidates));
         if (moved.isEmpty()) return Optional.empty();
         int place = heir.isPresent() ? 0 : 1;
-        order.remove(moved.get());
+        order.removeIf(moved.get()::equals);
         order.add(order.set(place, moved.get()));
         return Optional.of(order);
     }
