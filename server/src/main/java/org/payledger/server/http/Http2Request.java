@@ -57,6 +57,8 @@ final class Http2Request implements Transport {
         text.put((AsciiString) headers.method()).put(' ').put((AsciiString) requireNonNull(target))
                 .putLatin1(" HTTP/1.1\r\n");
         if (authority != null) text.putLatin1("host:").put((AsciiString) authority).put('\r').put('\n');
+        // HTTP/2 may leave the host out, where HTTP/1.1 has an empty one.
+        else if (!headers.contains(HttpHeaderNames.HOST)) text.putLatin1("host:\r\n");
         chunked = !isLast;
         for (Map.Entry<CharSequence, CharSequence> header : headers) {
             AsciiString name = (AsciiString) header.getKey();

@@ -86,6 +86,16 @@ class Http2Test extends ServerFixture {
         assertThat(answer.body()).isEmpty();
     }
 
+    /** HAProxy's health checks name none. */
+    @Test
+    void aRequestNeedsNoAuthority() throws IOException {
+        Http2Wire wire = open();
+        wire.namesAuthority = false;
+
+        assertThat(wire.send("POST", "/echo", "bare").answer().body()).isEqualTo("bare");
+        assertThat(wire.send("POST", "/echo", "named", "Host: test").answer().body()).isEqualTo("named");
+    }
+
     @Test
     void thePrefaceAndTheFramesMayComeAByteAtATime() throws IOException {
         Http2Wire wire = open();

@@ -72,6 +72,7 @@ final class Http2Wire implements AutoCloseable {
     private final Map<Integer, Sent> sent = new HashMap<>();
     /** Whether each byte is sent by itself. */
     boolean trickles;
+    boolean namesAuthority = true;
 
     Http2Wire(InetSocketAddress address) throws IOException {
         socket = new Socket(address.getAddress(), address.getPort());
@@ -86,7 +87,8 @@ final class Http2Wire implements AutoCloseable {
     }
 
     Sent begin(String method, String path, boolean isLast, String... headers) {
-        Http2Headers head = new DefaultHttp2Headers(false).method(method).scheme("http").authority("test").path(path);
+        Http2Headers head = new DefaultHttp2Headers(false).method(method).scheme("http").path(path);
+        if (namesAuthority) head.authority("test");
         for (String header : headers) {
             String[] parts = header.split(": ", 2);
             head.add(parts[0].toLowerCase(Locale.ROOT), parts[1]);
