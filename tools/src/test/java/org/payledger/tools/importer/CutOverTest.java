@@ -2,6 +2,7 @@ package org.payledger.tools.importer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,8 +14,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.payledger.server.archive.ImportedStates.States;
+import org.payledger.server.objects.Location;
 import org.payledger.server.process.WaitingNode;
 import org.payledger.storage.files.Disk;
+import org.payledger.testkit.KnownIssue;
 import org.payledger.tools.cluster.ClusterDirectory;
 import org.payledger.tools.cluster.TestCluster;
 
@@ -139,6 +142,21 @@ class CutOverTest {
         Files.createDirectory(move.archive());
         assertThat(TestCluster.command("import", "key", "late", "--role", "payments", "--dir", move.dir().toString())
                 .status()).as("the exit status of a late key").isEqualTo(1);
+    }
+
+    @Test
+    @KnownIssue(symptom = "\\[the refusal of a second import\\] Expecting actual not to be null")
+    void aSecondImportIsRefusedThoughTheArchiveIsNotMounted() throws IOException {
+        Move move = Move.begin(root, 1, 1).write(1, EXPORT);
+        move.finishWell(1);
+        Files.move(move.archive(), root.resolve("unmounted"));
+        Files.createDirectory(move.archive());
+        var work = new WorkDirectory(root.resolve("second"));
+        work.requireOwn();
+        try (NewCluster cluster = NewCluster.open(move.dir())) {
+            assertThat(catchThrowable(() -> MoveInCommand.begin(cluster, work, Location.of(move.export()))))
+                    .as("the refusal of a second import").isNotNull();
+        }
     }
 
     private static WaitingNode start(Move move, int node) throws IOException {
