@@ -28,7 +28,7 @@ import org.payledger.ledger.protocol.Reply;
  * Collects rights from an account's span for its home, and bounds what the account has if they fall short. An account
  * has one gather at a time here, and all the debits that came before it began share it. So a backlog of debits visits
  * the span no more often than one debit does. A part that is down holds up only the debits that need it, though nothing
- * can be refused without it.
+ * can be refused without it. Debits that payout terms limit need every part, so they share gathers only with each other.
  */
 final class Gathers {
     private static final int LONGEST_REST_LOG2 = 11;
@@ -46,10 +46,19 @@ final class Gathers {
         }
     }
 
+    /** The debits that may share a gather. */
+    private record Key(String account, boolean underTerms) {
+        static Key of(Need need, HomeView home) {
+            return new Key(home.id(), home.home().terms() != null && need.isVoluntary());
+        }
+    }
+
     /** One gather, and what its debits need together. */
     private static final class Round {
         final CompletableFuture<Gathered> gathered = new CompletableFuture<>();
+        final boolean underTerms;
         HomeView home;
+        int debits;
         /** The links as they were a gather ago. A grant in them that is still on its way counts as lost. */
         List<Link> overdue = List.of();
         /** Those links were learned at this time or later. */
@@ -65,7 +74,8 @@ final class Gathers {
         boolean repeated;
         boolean sweeps;
 
-        Round(HomeView home, Exact missing) {
+        Round(Key key, HomeView home, Exact missing) {
+            underTerms = key.underTerms;
             leastMissing = missing;
             this.home = home;
         }
@@ -99,17 +109,21 @@ final class Gathers {
 
     private final Calls calls;
     private final SubAccountReads spans;
-    private final Map<String, Round> waiting = new HashMap<>();
-    private final Map<String, Series> busy = new HashMap<>();
+    private final Payables payables;
+    private final Map<Key, Round> waiting = new HashMap<>();
+    private final Map<Key, Series> busy = new HashMap<>();
 
     Gathers(Calls calls, SubAccountReads spans) {
         this.calls = calls;
         this.spans = spans;
+        payables = new Payables(calls, spans);
     }
 
     /** @param before the home as this request saw it at its last gather, if it has had one */
     CompletableFuture<Gathered> gather(Need need, HomeView home, @Nullable HomeView before, long since) {
-        Round round = waiting.computeIfAbsent(home.id(), _ -> new Round(home, need.missing()));
+        Key key = Key.of(need, home);
+        Round round = waiting.computeIfAbsent(key, _ -> new Round(key, home, need.missing()));
+        round.debits++;
         round.home = home;
         round.missing = round.missing.add(need.missing());
         round.leastMissing = round.leastMissing.min(need.missing());
@@ -122,8 +136,8 @@ final class Gathers {
         // A repayment gathers only once, so it cannot wait to see whether a grant arrives.
         if (need.debit() == 0) round.overdue = home.links();
         else if (before != null) round.overdue = before.links();
-        Series series = busy.putIfAbsent(home.id(), new Series());
-        if (series == null) calls.soon(() -> startNext(home.id()));
+        Series series = busy.putIfAbsent(key, new Series());
+        if (series == null) calls.soon(() -> startNext(key));
         else if (round.urgent) series.rested.complete(true);
         return round.gathered;
     }
@@ -133,7 +147,7 @@ final class Gathers {
      * had given when the debit came, and must reach every part unless fewer have the whole amount.
      */
     CompletableFuture<Gathered> sweep(Need need, long upTo, HomeView home, long since) {
-        Round round = new Round(home, need.missing());
+        Round round = new Round(Key.of(need, home), home, need.missing());
         round.missing = need.missing().max(Exact.valueOf(upTo).add(home.home().debt()));
         round.overdue = home.links();
         round.since = since;
@@ -144,31 +158,42 @@ final class Gathers {
         return collect(round, new Series());
     }
 
-    private void startNext(String id) {
-        Round round = waiting.remove(id);
+    private void startNext(Key key) {
+        Round round = waiting.remove(key);
         if (round == null) {
-            busy.remove(id);
+            busy.remove(key);
             return;
         }
-        Series series = Objects.requireNonNull(busy.get(id));
+        Series series = Objects.requireNonNull(busy.get(key));
         Futures.attempt(() -> collect(round, series)).whenComplete((gathered, failure) -> {
             if (failure == null) round.gathered.complete(gathered);
             else
                 round.gathered.completeExceptionally(failure);
             long rest = series.restMillis(calls.clock());
-            Round next = waiting.get(id);
+            Round next = waiting.get(key);
             if (rest == 0 || (next != null && next.urgent)) {
-                startNext(id);
+                startNext(key);
                 return;
             }
             CompletableFuture<Boolean> rested = new CompletableFuture<>();
             series.rested = rested;
-            rested.thenRun(() -> calls.soon(() -> startNext(id)));
+            rested.thenRun(() -> calls.soon(() -> startNext(key)));
             calls.after(rest, () -> rested.complete(true));
         });
     }
 
+    /** One debit's view of the home may be from before another began, and lack a part that has sales. */
+    private CompletableFuture<Gathered> collectUnderTerms(Round round, Series series) {
+        return (round.debits > 1 ? payables.home(round.home.id()) : completedFuture(round.home))
+                .thenCompose(home -> payables.sweep(home, round::countersFor, round.rank, round.since))
+                .thenApply(sweep -> {
+                    series.saw(sweep.found(), round.repeated);
+                    return new Gathered(sweep.evidence(), Exact.ZERO);
+                });
+    }
+
     private CompletableFuture<Gathered> collect(Round round, Series series) {
+        if (round.underTerms) return collectUnderTerms(round, series);
         Yields yields = new Yields(round);
         if (!round.repeated || round.sweeps) calls.after(PATIENCE_MILLIS, yields::losePatience);
         Futures.all(round.home.activeLinks(), yields::ask).whenComplete(yields::end);

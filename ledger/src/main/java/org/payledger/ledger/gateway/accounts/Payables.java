@@ -1,6 +1,7 @@
 package org.payledger.ledger.gateway.accounts;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
@@ -10,6 +11,8 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Exact;
 import org.payledger.ledger.gateway.calls.Calls;
 import org.payledger.ledger.gateway.calls.Futures;
@@ -17,11 +20,12 @@ import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.model.PayoutTerms;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Counters;
 import org.payledger.ledger.protocol.Evidence;
 import org.payledger.ledger.protocol.HomeView;
 import org.payledger.ledger.protocol.Link;
-import org.payledger.ledger.protocol.Need;
 import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.protocol.Rank;
 import org.payledger.ledger.protocol.RecentSales;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.protocol.SalesWindow;
@@ -50,6 +54,9 @@ public final class Payables {
             return sales().withheld(home.window().terms());
         }
     }
+
+    /** What a sweep brings, and the account as it found it. */
+    record Sweep(List<Evidence> evidence, SubAccountsView found) {}
 
     private final Calls calls;
     private final SubAccountReads spans;
@@ -81,14 +88,18 @@ public final class Payables {
     }
 
     /**
-     * Takes all rights home for one debit, with the reports that the home needs to decide it, and bounds what is payable.
-     * It needs every part that may have sales in the window.
+     * Takes the parts' rights home, with the reports that the home needs to decide a debit, and bounds what is payable.
+     * It needs every part that may have sales in the window. Rights that it leaves only lower what the home will pay.
+     *
+     * @param home as it was at some instant during every request that will use the result
+     * @param granted by shard, the home's counters that a part takes in before it gives
      */
-    CompletableFuture<List<Evidence>> sweep(Need need, HomeView home, PayoutTerms terms, long since) {
+    CompletableFuture<Sweep> sweep(HomeView home, IntFunction<Counters> granted, @Nullable Rank rank, long since) {
         String id = home.id();
+        PayoutTerms terms = requireNonNullElse(home.home().terms(), PayoutTerms.NONE);
         var window = new SalesWindow(terms, PayoutTerms.dayOf(calls.clock()));
         return visit(home, window, link -> calls.writeUntilDone(link.shard(),
-                new Command.Dated(since, new Command.GatherSales(id, link.counters(), need.rank(), window)))
+                new Command.Dated(since, new Command.GatherSales(id, granted.apply(link.shard()), rank, window)))
                 .thenApply(Unavailable::unlessOutdated)).thenCompose(parts -> {
                     SubAccountsView first = new Reading(new Reply.HomeAndSales(home, window, RecentSales.NONE), parts)
                             .span();
@@ -99,7 +110,7 @@ public final class Payables {
                                     part.counters(), part.sums().earned())).toList()));
                     return read(id).thenApply(second -> {
                         second.ifPresent(reading -> evidence.add(new Evidence.Bound(id, atMost(reading, first))));
-                        return evidence;
+                        return new Sweep(evidence, first);
                     });
                 });
     }
@@ -109,8 +120,19 @@ public final class Payables {
         return second.span().spendableAtMost(first).subtract(second.withheld());
     }
 
+    CompletableFuture<HomeView> home(String id) {
+        return readHome(id).thenApply(reply -> {
+            if (reply instanceof Reply.HomeAndSales home) return home.view();
+            throw new Unavailable("the home of " + id + " cannot be read now", false);
+        });
+    }
+
+    private CompletableFuture<Reply> readHome(String id) {
+        return calls.atOwner(SlotMap.slotOf(id), shard -> calls.read(shard, new Query.HomeAndSales(id)));
+    }
+
     private CompletableFuture<Optional<Reading>> read(String id) {
-        return calls.atOwner(SlotMap.slotOf(id), shard -> calls.read(shard, new Query.HomeAndSales(id)))
+        return readHome(id)
                 .thenCompose(reply -> reply instanceof Reply.HomeAndSales home
                         ? visit(home.view(), home.window(),
                                 link -> calls.read(link.shard(), new Query.PartAndSales(id, home.window())))

@@ -19,7 +19,6 @@ import org.payledger.codec.Exact;
 import org.payledger.ledger.gateway.calls.Calls;
 import org.payledger.ledger.gateway.calls.Futures;
 import org.payledger.ledger.gateway.calls.Unavailable;
-import org.payledger.ledger.model.PayoutTerms;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Evidence;
 import org.payledger.ledger.protocol.HomeView;
@@ -41,14 +40,12 @@ public final class PrerequisiteFetcher {
 
     private final Calls calls;
     private final Gathers gathers;
-    private final Payables payables;
     private final Invitations invitations;
 
     public PrerequisiteFetcher(Calls calls, SubAccountReads spans, Invitations invitations) {
         this.calls = calls;
         this.invitations = invitations;
         gathers = new Gathers(calls, spans);
-        payables = new Payables(calls, spans);
     }
 
     public CompletableFuture<Reply> run(Function<List<Evidence>, CompletableFuture<Reply>> send) {
@@ -180,8 +177,6 @@ public final class PrerequisiteFetcher {
         }
 
         private CompletableFuture<List<Evidence>> gather(Need need, HomeView home, @Nullable Exact doubtedAtHome) {
-            PayoutTerms terms = home.home().terms();
-            if (terms != null && need.isVoluntary()) return payables.sweep(need, home, terms, since);
             HomeView before = gatheredFor.put(home.id(), home);
             if (before != null) gatheredTwice.add(home.id());
             Long upTo = need.upTo();
