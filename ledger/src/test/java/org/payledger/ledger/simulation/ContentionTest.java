@@ -57,15 +57,25 @@ final class ContentionTest {
         assertDrains(world, cluster, 90, 100);
     }
 
-    /** The limits are those that five times as many keep without terms. */
+    /** The limits are those that hold without terms. */
+    @ParameterizedTest
+    @ValueSource(ints = {200, 1000})
+    void transactionsThatEachDebitThreeMerchantsWithTermsNeedFewCalls(int count) {
+        assertDrainsUnderTerms(1, 3, count);
+    }
+
     @Test
     @KnownIssue(symptom = "PartAndSales.*to be less than")
-    void transactionsThatEachDebitThreeMerchantsWithTermsNeedFewCalls() {
-        World world = new World(1, LedgerRules.defaults(1), 8, 0);
-        StarvedCluster cluster = new StarvedCluster(world, 3, 100, 100_000);
+    void merchantsWithTermsThatRunOutNeedFewCallsFromSixGatewaysToo() {
+        assertDrainsUnderTerms(3, 6, 1000);
+    }
+
+    private static void assertDrainsUnderTerms(long seed, int gateways, int count) {
+        World world = new World(seed, LedgerRules.defaults(seed), 8, 0);
+        StarvedCluster cluster = new StarvedCluster(world, gateways, 100, 100_000);
         Bazaar bazaar = new Bazaar(world, cluster);
         bazaar.setTerms(world, new PayoutTerms(0, 1, 9));
-        bazaar.legsRush(world, 200);
+        bazaar.legsRush(world, count);
         assertDrains(world, cluster, 90, 100);
     }
 
