@@ -20,7 +20,8 @@ before another began, and lack a part that has sales.
 | 4,000 plain payouts of one merchant, 3 gateways | 19.4 s | 1.8 s |
 
 **What is left.** Progress slows to a few transactions a second while a merchant runs out: 1,000 take 39.9 s with 6 gateways, and 275 were
-left after 40 s with 15. The likely cause is that a sweep takes every grant that has arrived, which a transaction then lacks when its last one comes.
+left after 40 s with 15. The likely cause, by reading, is that each transaction is granted its whole amount, where without terms those on one shard
+share its rights. So the grants empty the home, and the next sweep takes them all back. The model of terms relies on that whole grant.
 Two prototypes were not kept, since neither ended that, and each was worse with 3 gateways:
 
 | Prototype | 3 gateways | 15 gateways |
