@@ -5,3 +5,5 @@ It now looks for a finished import again before it refuses (`CutOverTest.anImpor
 
 `import key` took an unmounted archive for one with no finished import, and printed a key that could never work. A key may be made before the archive is begun, so an empty archive alone proves nothing.
 The cluster's directory now notes that it was begun (`CutOverTest.aKeyThatComesTooLateIsRefusedThoughTheArchiveIsNotMounted`).
+
+A second tester found the same hole in `import run` with a new work directory. Both commands now ask in one way (`CutOverTest.aSecondImportIsRefusedThoughTheArchiveIsNotMounted`).

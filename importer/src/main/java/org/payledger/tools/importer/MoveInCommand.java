@@ -138,7 +138,7 @@ public final class MoveInCommand {
             commit = resumed(cluster, work);
             commit = commit.with(from.text(), commit.files());
         } else {
-            if (cluster.imported().finished().isPresent())
+            if (cluster.hasFinished())
                 throw new CommandFailure("an import into this cluster has finished already");
             cluster.beginArchive();
             commit = new Commit(cluster.map().cluster(), new SecureRandom().nextLong(), from.text(), List.of(),

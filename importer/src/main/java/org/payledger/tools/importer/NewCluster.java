@@ -54,6 +54,12 @@ record NewCluster(ClusterDirectory directory, ClusterMap map, ImportedStates imp
         Disk.syncParents(begunMark());
     }
 
+    /** Whether an import has finished. It throws if the archive is not mounted. */
+    boolean hasFinished() throws IOException {
+        if (Files.exists(begunMark())) imported.requireBegun();
+        return imported.finished().isPresent();
+    }
+
     /** Once this file exists, an archive with nothing in it is not the cluster's. */
     private Path begunMark() {
         return directory.importKeys().resolveSibling("import-begun");
@@ -75,8 +81,7 @@ record NewCluster(ClusterDirectory directory, ClusterMap map, ImportedStates imp
 
     void add(ApiKey key) throws IOException, InterruptedException {
         try (FileChannel _ = lockApiKeys()) {
-            if (Files.exists(begunMark())) imported.requireBegun();
-            if (imported.finished().isPresent())
+            if (hasFinished())
                 throw new CommandFailure("the import has finished, so use `payledger keys create`");
             List<ApiKey> keys = Stream.concat(apiKeys().created().stream(), Stream.of(key)).toList();
             if (keys.size() > KeyTable.MAX_KEYS)

@@ -17,7 +17,6 @@ import org.payledger.server.archive.ImportedStates.States;
 import org.payledger.server.objects.Location;
 import org.payledger.server.process.WaitingNode;
 import org.payledger.storage.files.Disk;
-import org.payledger.testkit.KnownIssue;
 import org.payledger.tools.cluster.ClusterDirectory;
 import org.payledger.tools.cluster.TestCluster;
 
@@ -145,7 +144,6 @@ class CutOverTest {
     }
 
     @Test
-    @KnownIssue(symptom = "\\[the refusal of a second import\\] Expecting actual not to be null")
     void aSecondImportIsRefusedThoughTheArchiveIsNotMounted() throws IOException {
         Move move = Move.begin(root, 1, 1).write(1, EXPORT);
         move.finishWell(1);

@@ -117,7 +117,7 @@ public final class ReadAhead implements Proposals.Log {
                 return;
             }
             int findings = rehearsals.findings();
-            rehearsals.ofEntry(batch).thenAccept(refusals -> {
+            rehearsals.ofEntry(batch).thenAccept((List<@Nullable Refusal> refusals) -> {
                 if (refusals.stream().anyMatch(Objects::nonNull)) rehearseTheRest(proposal, refusals);
                 else if (replica.lastIndex() != index || rehearsals.findings() != findings) rehearse(proposal);
                 else
