@@ -8,7 +8,7 @@
 #   client-flood     the same through the Java client
 #   partition        two nodes fall silent for 30 s, under the mix at RATE (default 25000)
 #   all-killed       all are killed under that load, and started at once
-#   power-loss       the same, but they also lose their witnesses, and their files are no longer cached
+#   power-loss       the same, but they also lose their freshness markers, and their files are no longer cached
 #   second-paused    one has been dead for 15 s under that load, and another pauses for 5.5 s
 #   second-rebooted  the same, but it is killed, and started after 5.5 s
 #   second-killed    the same, but it is started at once

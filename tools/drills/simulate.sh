@@ -31,17 +31,17 @@ done | xargs -n 3 -P "$cores" "${java[@]}" org.payledger.tools.simulation.Seeds 
 done | awk '
   # Adds up the counts that each JVM ends with.
   {
-    passed += $1; failed += $5; ofOrders = 0
+    passed += $1; failed += $5; ofRequests = 0
     for (i = 6; i <= NF; i++) {
-      if ($i == "Orders") ofOrders = 1
+      if ($i == "Force") ofRequests = 1
       word = $i; gsub(/[{},.]/, "", word)
       if (split(word, pair, "=") != 2) continue
-      if (ofOrders) { orders[pair[1]] += pair[2]; given += pair[2] } else reached[pair[1]] += pair[2]
+      if (ofRequests) { requests[pair[1]] += pair[2]; given += pair[2] } else reached[pair[1]] += pair[2]
     }
   }
   END {
     for (name in reached) printf "seeds  %-42s %7d %5.1f%%\n", name, reached[name], 100 * reached[name] / passed | "sort"
-    for (name in orders) printf "orders %-42s %7d %5.1f%%\n", name, orders[name], 100 * orders[name] / given | "sort"
+    for (name in requests) printf "force  %-42s %7d %5.1f%%\n", name, requests[name], 100 * requests[name] / given | "sort"
     close("sort")
     if (passed + failed) print "In all,", passed, "seeds passed and", failed, "failed"
   }'

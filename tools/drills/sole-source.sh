@@ -105,11 +105,11 @@ stop $copy
 start $copy
 until [[ $(api $copy metrics | grep -c '^payledger_replica_resident_bytes{.* [1-9]') == 1 ]]; do sleep 0.5; done
 sleep 10
-ordered=$(now)
-tool cluster force-quorum --dir "$dir/node-$copy" --map "$dir/cluster-map.json" --archive none --accept-data-loss 0 >"$dir/log-order" 2>&1
-echo "The order took $(($(now) - ordered)) ms"
-key=$(grep -o 'plk_[A-Za-z0-9_-]*' "$dir/log-order" | tail -1)
-probe $copy "$ordered" "A forced quorum, from the start of the command"
+requested=$(now)
+tool cluster force-quorum --dir "$dir/node-$copy" --map "$dir/cluster-map.json" --archive none --accept-data-loss 0 >"$dir/log-request" 2>&1
+echo "The force request took $(($(now) - requested)) ms"
+key=$(grep -o 'plk_[A-Za-z0-9_-]*' "$dir/log-request" | tail -1)
+probe $copy "$requested" "A forced quorum, from the start of the command"
 
 for ((number = 1; number <= paid; number++)); do
   [[ $(pay $copy $number) == "${ids[number]}" ]] || { echo "payment $number has another id now" >&2; exit 1; }

@@ -20,28 +20,28 @@ public interface Arbiter {
         }
     }
 
-    /** What is known of a lineage's claim to its group. */
-    enum Claim {
-        /** No claims are kept, so counts and dates decide. */
+    /** What is known of a lineage's fence to its group. */
+    enum FenceStatus {
+        /** No fences are kept, so counts and dates decide. */
         NOT_KEPT,
         /** None has been seen, so nothing says whether another lineage came before it or after. */
         UNSEEN,
         SUPERSEDED, LATEST
     }
 
-    default Claim claimOf(int group, long lineageId) {
-        return Claim.NOT_KEPT;
+    default FenceStatus fenceStatusOf(int group, long lineageId) {
+        return FenceStatus.NOT_KEPT;
     }
 
-    /** Why this node's replica must count for no majority, by the claims that have been read. It is part of a sentence. */
+    /** Why this node's replica must count for no majority, by the fences that have been read. It is part of a sentence. */
     default Optional<String> objectionToCounting(int group, History history) {
         return Optional.empty();
     }
 
-    /** Says that a replica has been stopped by a claim while its group was serving, which the claimant must learn. */
+    /** Says that a replica has been stopped by a fence while its group was serving, which the fence's writer must learn. */
     default void dispute(int group, History history) {}
 
-    /** Reads the claims again. It completes within seconds, whether or not they could be read. */
+    /** Reads the fences again. It completes within seconds, whether or not they could be read. */
     default CompletableFuture<?> refresh() {
         return CompletableFuture.completedFuture(true);
     }
@@ -60,11 +60,11 @@ public interface Arbiter {
     }
 
     /**
-     * Adds its own demands to the state machine's check of an order.
+     * Adds its own demands to the state machine's check of a force request.
      *
-     * @param next the lineage that the order would begin, unless the ruling gives it a later id
+     * @param next the lineage that the force request would begin, unless the ruling gives it a later id
      */
-    default Examination guard(int group, ForceOrder order, History next, Examination examination) {
+    default Examination guard(int group, ForceRequest forceRequest, History next, Examination examination) {
         return examination;
     }
 }

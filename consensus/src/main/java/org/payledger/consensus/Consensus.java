@@ -43,14 +43,14 @@ public interface Consensus {
     CompletableFuture<Void> found(int group, List<Integer> members, boolean firstTime);
 
     /**
-     * Orders a node's replica to go on as the only member of its group, because a majority is gone for good. Whatever
-     * was acknowledged but never reached this replica is lost. Only a replica that is running takes the order,
+     * Asks a node's replica to go on as the only member of its group, because a majority is gone for good. Whatever
+     * was acknowledged but never reached this replica is lost. Only a replica that is running takes the force request,
      * within a second. It declines if it restarts or is paused first, if the group has a leader, if it holds nothing of a group
-     * that was used, if any other node has a better claim, has files that it cannot read, runs an older release or is silent
+     * that was used, if any other node has a better proposal, has files that it cannot read, runs an older release or is silent
      * without being gone, or if its state machine's {@link Examination} says so.
      */
-    static void forceQuorum(Path directory, int group, ForceOrder order) throws IOException {
-        new ReplicaDirectory(directory, group).giveOrder(order);
+    static void forceQuorum(Path directory, int group, ForceRequest forceRequest) throws IOException {
+        new ReplicaDirectory(directory, group).giveForceRequest(forceRequest);
     }
 
     /** Whether a node has a log of a group. */
@@ -63,14 +63,14 @@ public interface Consensus {
         return new ReplicaDirectory(directory, group).overruled();
     }
 
-    /** Whether an order lies ready for a node's replica. */
-    static boolean hasOrder(Path directory, int group) {
-        return new ReplicaDirectory(directory, group).orders().isGiven();
+    /** Whether a force request lies ready for a node's replica. */
+    static boolean hasForceRequest(Path directory, int group) {
+        return new ReplicaDirectory(directory, group).forceRequests().isGiven();
     }
 
-    /** Why a node's replica has not obeyed its last order, once it has said. See {@link ForceOrder#DECLINED}. */
-    static Optional<String> answerToOrder(Path directory, int group) throws IOException {
-        return new ReplicaDirectory(directory, group).orders().answer();
+    /** Why a node's replica has not obeyed its last force request, once it has said. See {@link ForceRequest#DECLINED}. */
+    static Optional<String> answerToForceRequest(Path directory, int group) throws IOException {
+        return new ReplicaDirectory(directory, group).forceRequests().answer();
     }
 
     /** How often a group's quorum has been forced, as far as a node's files know. */

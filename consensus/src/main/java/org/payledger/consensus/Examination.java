@@ -3,7 +3,7 @@ package org.payledger.consensus;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** A state machine's check of whether its replica may obey a {@link ForceOrder}. It is called on the replica's loop. */
+/** A state machine's check of whether its replica may obey a {@link ForceRequest}. It is called on the replica's loop. */
 @FunctionalInterface
 public interface Examination {
     /** What it has come to so far. */
@@ -20,7 +20,7 @@ public interface Examination {
         }
     }
 
-    /** @param blamesCopy whether the reason lies in what this replica holds, so that a peer's order may fare better */
+    /** @param blamesCopy whether the reason lies in what this replica holds, so that a peer's force request may fare better */
     record Decline(String reason, boolean blamesCopy) implements Ruling {}
 
     record Wait(String reason) implements Ruling {}
@@ -28,14 +28,14 @@ public interface Examination {
     /** Goes on as far as it can. After a wait or a failure it is called again. */
     CompletableFuture<Ruling> resume();
 
-    /** Whether another group's order may be obeyed on the strength of this one. */
+    /** Whether another group's force request may be obeyed on the strength of this one. */
     default boolean mayBeCountedOn() {
         return false;
     }
 
-    /** Says that the replica has taken its last ruling, which was to obey. Until then a peer can still have the order declined. */
+    /** Says that the replica has taken its last ruling, which was to obey. Until then a peer can still have the force request declined. */
     default void obeying() {}
 
-    /** Says that the order has ended, whether or not it was obeyed. */
+    /** Says that the force request has ended, whether or not it was obeyed. */
     default void close() {}
 }

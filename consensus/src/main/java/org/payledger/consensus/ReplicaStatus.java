@@ -10,19 +10,19 @@ import org.jspecify.annotations.Nullable;
  * @param members the voters as of the last entry applied here, in rising order; empty if none is known
  * @param forcedQuorums how often an operator has forced the group's quorum, as far as a running replica knows
  * @param problem why the replica is halted or rejoining, or what else is wrong, as a sentence for an operator
- * @param benched the voters that count for no majority, in rising order. One that is out of reach does not know that it is
+ * @param deactivated the voters that count for no majority, in rising order. One that is out of reach does not know that it is
  *        among them, so the leader's list is the one to go by
- * @param away those of the benched in whose place another voter may be unsure, as after a reboot
+ * @param away those of the deactivated in whose place another voter may be unsure, as after a reboot
  */
 public record ReplicaStatus(Phase phase, int leader, List<Integer> members, long appliedIndex, int forcedQuorums,
-        @Nullable String problem, List<Integer> benched, List<Integer> away) {
+        @Nullable String problem, List<Integer> deactivated, List<Integer> away) {
     public static final int NO_LEADER = -1;
 
     /** What a replica is doing. */
     public enum Phase {
         /** Its disk may have forgotten something, or it is not yet a voter. It answers nothing. */
         REJOINING,
-        /** It is a member, but has no leader, is well behind it or is benched. */
+        /** It is a member, but has no leader, is well behind it or is deactivated. */
         CATCHING_UP,
         FOLLOWING,
         /** It leads, and has applied everything that earlier leaders committed. */
@@ -33,7 +33,7 @@ public record ReplicaStatus(Phase phase, int leader, List<Integer> members, long
 
     public ReplicaStatus {
         members = List.copyOf(members);
-        benched = List.copyOf(benched);
+        deactivated = List.copyOf(deactivated);
         away = List.copyOf(away);
     }
 
@@ -43,9 +43,9 @@ public record ReplicaStatus(Phase phase, int leader, List<Integer> members, long
         this(phase, leader, members, appliedIndex, forcedQuorums, problem, List.of(), List.of());
     }
 
-    /** Whether a node is a voter that is neither benched nor away. */
+    /** Whether a node is a voter that is neither deactivated nor away. */
     public boolean isActive(int node) {
-        return members.contains(node) && !benched.contains(node);
+        return members.contains(node) && !deactivated.contains(node);
     }
 
     /** Whether it has yet to read its files. */

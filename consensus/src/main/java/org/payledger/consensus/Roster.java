@@ -30,14 +30,14 @@ public interface Roster {
     int newestVersion();
 
     /**
-     * Whether the cluster has yet to reach that version. An order to force a quorum takes it there, so it must then hear even
+     * Whether the cluster has yet to reach that version. A request to force a quorum takes it there, so it must then hear even
      * from nodes that are known to have no part in the group.
      */
     default boolean isUnfinalized() {
         return false;
     }
 
-    /** Whether the cluster's data is so old that no group is served, or can answer an order, until the upgrade is finalized. */
+    /** Whether the cluster's data is so old that no group is served, or can answer a force request, until the upgrade is finalized. */
     default boolean awaitsFinalizing() {
         return false;
     }
@@ -48,7 +48,7 @@ public interface Roster {
     }
 
     /**
-     * Takes in the map of a {@link ForceOrder}. It completes once this node durably knows all that the map does, and fails if the
+     * Takes in the map of a {@link ForceRequest}. It completes once this node durably knows all that the map does, and fails if the
      * map is not of this cluster.
      */
     CompletableFuture<?> learn(String map);

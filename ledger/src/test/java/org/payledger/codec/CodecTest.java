@@ -28,13 +28,13 @@ import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Register;
 import org.payledger.ledger.model.Sequel;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.Transaction;
 import org.payledger.ledger.model.TransactionId;
-import org.payledger.ledger.protocol.Claim;
+import org.payledger.ledger.protocol.KeyReservation;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.KeptTail;
 import org.payledger.ledger.protocol.Move;
@@ -52,7 +52,7 @@ import org.payledger.ledger.shard.state.Header;
 
 final class CodecTest {
     private static final List<Class<?>> STORED = List.of(Transaction.class, Sequel.class, AccountRow.class,
-            AccountRow.Span.class, Claim.class, KeyResult.class, Parked.class, Parcel.class, Case.class,
+            AccountRow.Span.class, KeyReservation.class, KeyResult.class, Parked.class, Parcel.class, Case.class,
             Register.class, PaymentPart.class, PaymentRows.Pairs.class, PaymentRows.Stretch.class,
             ParkedNotices.Queue.class,
             Header.Stored.class, Ageing.Stored.class, SlotMap.class, Move.class, KeptTail.class);
@@ -62,7 +62,7 @@ final class CodecTest {
     private static final String IGNORABLE = " may be ignored";
 
     private record Sample(long number, @Fixed long hash, int small, boolean flag, String text, Exact exact,
-            List<String> list, @Nullable Long optional, AccountKind kind, Order order) {}
+            List<String> list, @Nullable Long optional, AccountKind kind, Operation operation) {}
 
     @Property(seed = "1")
     void decodesWhatItEncodes(@ForAll long number, @ForAll int small, @ForAll boolean flag, @ForAll List<Integer> list,
@@ -70,7 +70,7 @@ final class CodecTest {
         Sample sample = new Sample(number, ~number, small, flag, "é" + small,
                 Exact.valueOf(BigInteger.valueOf(exact).shiftLeft(small & 63)),
                 list.stream().map(String::valueOf).toList(), flag ? null : number, kind,
-                new Order.Release(new TransactionId(3, 4, small)));
+                new Operation.Release(new TransactionId(3, 4, small)));
         Codec<Sample> codec = Codec.of(Sample.class);
         assertThat(codec.decode(codec.encode(sample))).isEqualTo(sample);
     }
@@ -164,7 +164,7 @@ final class CodecTest {
     /** Keys are bound to these bytes, and accounts placed by these hashes, for as long as the ledger lasts. */
     @Test
     void encodingsAndHashesAreTheReleasedOnes() {
-        assertThat(HexFormat.of().formatHex(Codec.of(Order.class).encode(new Order.Payment("a", "b", 100, 3, "USD",
+        assertThat(HexFormat.of().formatHex(Codec.of(Operation.class).encode(new Operation.Payment("a", "b", 100, 3, "USD",
                 Metadata.NONE)))).isEqualTo("01" + "0261" + "0262" + "c801" + "06" + "06555344" + "00");
         assertThat(KeyHash.of(Hashes.sha256(), "abc").digest())
                 .isEqualTo(new Digest(0xba7816bf8f01cfeaL, 0x414140de5dae2223L));

@@ -41,8 +41,8 @@ final class ArchitectureTest {
     /** A dot stands for the parent itself. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            shard   | state time journal cases accounts keys payments moves orders recovery .
-            gateway | calls accounts notices orders history moves . recovery legacy janitor
+            shard   | state time journal cases accounts keys payments moves operations recovery .
+            gateway | calls accounts notices operations history moves . recovery legacy janitor
             """)
     void eachPackageUsesOnlyThoseBeforeIt(String parent, String order) {
         String root = "org.payledger.ledger." + parent;

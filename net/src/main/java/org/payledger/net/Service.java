@@ -21,7 +21,7 @@ public enum Service {
     /** What replicas have made of their log, when they differ. */
     DIGESTS,
     /** What a copy asks of the other shards before its quorum is forced. */
-    ORDERS,
+    FORCE_REQUESTS,
     /** How far a shard's log has been archived, and who is to upload a checkpoint. */
     ARCHIVE,
     /** Has a replica read a volume back, before its history leaves the nodes. */

@@ -19,12 +19,12 @@ import org.payledger.consensus.Arbiter.History;
 import org.payledger.storage.files.FileFailures;
 
 /**
- * Stops whoever else serves some shards, with a {@linkplain Claims claim} in their archives. A forced quorum fences one shard, and a
+ * Stops whoever else serves some shards, with a {@linkplain ArchiveFences record} in their archives. A forced quorum fences one shard, and a
  * takeover fences all the shards of several clusters.
  *
  * <p>
- * The caller {@linkplain #watch watches}, {@linkplain #claim claims}, waits {@linkplain #periodFor until} every node must have
- * read the claim, and watches again. A side that was serving has then uploaded, or has disputed the claim as it stopped. If there is an objection, or it gives up for another reason, it {@linkplain #withdraw withdraws}.
+ * The caller {@linkplain #watch watches}, {@linkplain #raise raises it}, waits {@linkplain #periodFor until} every node must have
+ * read the fence, and watches again. A side that was serving has then uploaded, or has disputed the fence as it stopped. If there is an objection, or it gives up for another reason, it {@linkplain #withdraw withdraws}.
  *
  * <p>
  * Each step tries every archive before it fails, so one that is out of reach never keeps another from being fenced or released, and
@@ -35,18 +35,18 @@ public final class Fence {
     public enum Sign {
         /** A fenced shard's log has grown since the first watch. */
         UPLOAD,
-        /** Another forced quorum has claimed the shard since the first watch. */
+        /** Another forced quorum has fenced the shard since the first watch. */
         FORCED_QUORUM,
-        /** A restore has claimed the cluster, and this fence does not supersede it. */
+        /** A restore has fenced the cluster, and this fence does not supersede it. */
         TAKEOVER,
-        /** A replica was serving when it read this fence's claim. */
+        /** A replica was serving when it read this fence's fence. */
         DISPUTE
     }
 
-    /** @param claims those that the archive held when it showed the sign */
-    public record Objection(Sign sign, ClusterArchive archive, Claims claims) {}
+    /** @param fences those that the archive held when it showed the sign */
+    public record Objection(Sign sign, ClusterArchive archive, ArchiveFences fences) {}
 
-    /** What a claim's object holds in one archive. */
+    /** What a fence's object holds in one archive. */
     @FunctionalInterface
     interface Contents {
         byte[] in(ClusterArchive archive) throws IOException;
@@ -56,7 +56,7 @@ public final class Fence {
         void in(ClusterArchive archive) throws IOException;
     }
 
-    private record Reading(Claims claims, Map<Integer, List<Extent>> logs) {}
+    private record Reading(ArchiveFences fences, Map<Integer, List<Extent>> logs) {}
 
     private final List<ClusterArchive> archives;
     /** Null if it fences every shard. */
@@ -64,8 +64,8 @@ public final class Fence {
     private final Set<String> superseded;
     /** The first whole reading of each archive, with which later ones are compared. */
     private final Map<ClusterArchive, Reading> baselines = new HashMap<>();
-    /** The archives to which its own claim was written. */
-    private final Set<ClusterArchive> claimed = new HashSet<>();
+    /** The archives to which its own fence was written. */
+    private final Set<ClusterArchive> fenced = new HashSet<>();
     private @Nullable String own;
 
     private Fence(List<ClusterArchive> archives, @Nullable Integer onlyShard, Set<String> superseded) {
@@ -74,7 +74,7 @@ public final class Fence {
         this.superseded = superseded;
     }
 
-    /** Within this time, a leader that reaches its archive uploads, and a node reads a claim and disputes it. */
+    /** Within this time, a leader that reaches its archive uploads, and a node reads a fence and disputes it. */
     public static Duration periodFor(Duration chunkEvery) {
         return chunkEvery.multipliedBy(3).dividedBy(2);
     }
@@ -94,9 +94,9 @@ public final class Fence {
     }
 
     /**
-     * Reads the claims and the ends of the logs.
+     * Reads the fences and the ends of the logs.
      *
-     * @throws IOException if an archive cannot be read or lacks this fence's claim, and what could be read shows no objection
+     * @throws IOException if an archive cannot be read or lacks this fence's fence, and what could be read shows no objection
      */
     public Optional<Objection> watch() throws IOException {
         List<Objection> found = new ArrayList<>();
@@ -108,12 +108,12 @@ public final class Fence {
         return found.stream().min(Comparator.comparing(Objection::sign));
     }
 
-    /** A lineage with an id above all that the first watch found in the claims and the logs, so that its claim is the latest. */
+    /** A lineage with an id above all that the first watch found in the fences and the logs, so that its fence is the latest. */
     public History outranking(History proposed) {
         if (baselines.size() < archives.size()) throw new IllegalStateException("an archive has not been watched");
         List<Long> ids = baselines.values().stream()
                 .flatMap(reading -> reading.logs.entrySet().stream()
-                        .flatMap(log -> Stream.concat(reading.claims.of(log.getKey()).stream().map(History::id),
+                        .flatMap(log -> Stream.concat(reading.fences.of(log.getKey()).stream().map(History::id),
                                 log.getValue().stream().map(extent -> extent.stretch().lineageId()))))
                 .toList();
         History history = proposed;
@@ -122,54 +122,54 @@ public final class Fence {
         return history;
     }
 
-    /** Writes a claim that is all in its name. After a failure it stands wherever it was written, and may yet appear elsewhere. */
-    public void claim(String name) throws IOException {
+    /** Writes a fence that is all in its name. After a failure it stands wherever it was written, and may yet appear elsewhere. */
+    public void raise(String name) throws IOException {
         own = name;
         inEachArchive(archive -> {
-            Claims.make(archive, name);
-            claimed.add(archive);
+            ArchiveFences.make(archive, name);
+            fenced.add(archive);
         });
     }
 
-    /** The same for a claim that has more to say. */
-    void claim(String name, Contents contents) throws IOException {
+    /** The same for a fence that has more to say. */
+    void raise(String name, Contents contents) throws IOException {
         own = name;
         inEachArchive(archive -> {
-            archive.store().create(Claims.objectOf(archive, name), contents.in(archive));
-            claimed.add(archive);
+            archive.store().create(ArchiveFences.objectOf(archive, name), contents.in(archive));
+            fenced.add(archive);
         });
     }
 
-    /** Takes back a claim that never served, even if its write has yet to arrive. It may be repeated. */
+    /** Takes back a fence that never served, even if its write has yet to arrive. It may be repeated. */
     public void withdraw(String name) throws IOException {
-        inEachArchive(archive -> Claims.withdraw(archive, name));
+        inEachArchive(archive -> ArchiveFences.withdraw(archive, name));
     }
 
     private void watch(ClusterArchive archive, List<Objection> found) throws IOException {
         Reading before = baselines.get(archive);
-        Claims claims = Claims.in(archive);
-        if (claims.successors().stream()
-                .anyMatch(cluster -> !superseded.contains(cluster) && !Claims.ofTakeOver(cluster).equals(own)))
-            found.add(new Objection(Sign.TAKEOVER, archive, claims));
-        if (before != null && onlyShard != null && hasRivalOrder(onlyShard, before.claims, claims))
-            found.add(new Objection(Sign.FORCED_QUORUM, archive, claims));
-        if (own != null && claims.isDisputed(own)) found.add(new Objection(Sign.DISPUTE, archive, claims));
+        ArchiveFences fences = ArchiveFences.in(archive);
+        if (fences.successors().stream()
+                .anyMatch(cluster -> !superseded.contains(cluster) && !ArchiveFences.ofTakeOver(cluster).equals(own)))
+            found.add(new Objection(Sign.TAKEOVER, archive, fences));
+        if (before != null && onlyShard != null && hasRivalForceRequest(onlyShard, before.fences, fences))
+            found.add(new Objection(Sign.FORCED_QUORUM, archive, fences));
+        if (own != null && fences.isDisputed(own)) found.add(new Objection(Sign.DISPUTE, archive, fences));
 
         Map<Integer, List<Extent>> logs = new HashMap<>();
         for (int shard : shardsIn(archive)) {
             List<Extent> log = archive.shard(shard).survey();
             logs.put(shard, log);
             if (before != null && Extent.haveGrown(before.logs.getOrDefault(shard, List.of()), log))
-                found.add(new Objection(Sign.UPLOAD, archive, claims));
+                found.add(new Objection(Sign.UPLOAD, archive, fences));
         }
-        if (own != null && claimed.contains(archive) && !claims.names().contains(own))
-            throw new IOException(archive.store().describe(Claims.objectOf(archive, own)) + " is missing");
-        baselines.putIfAbsent(archive, new Reading(claims, logs));
+        if (own != null && fenced.contains(archive) && !fences.names().contains(own))
+            throw new IOException(archive.store().describe(ArchiveFences.objectOf(archive, own)) + " is missing");
+        baselines.putIfAbsent(archive, new Reading(fences, logs));
     }
 
-    private boolean hasRivalOrder(int shard, Claims before, Claims now) {
+    private boolean hasRivalForceRequest(int shard, ArchiveFences before, ArchiveFences now) {
         return now.of(shard).stream()
-                .anyMatch(each -> !before.of(shard).contains(each) && !Claims.nameOf(shard, each).equals(own));
+                .anyMatch(each -> !before.of(shard).contains(each) && !ArchiveFences.nameOf(shard, each).equals(own));
     }
 
     private List<Integer> shardsIn(ClusterArchive archive) throws IOException {
@@ -192,11 +192,11 @@ public final class Fence {
     }
 
     /**
-     * A bare mount point would look silent, and would take a claim or its withdrawal, which no node could then read. It may hold
-     * claims that were being written as it was unmounted.
+     * A bare mount point would look silent, and would take a fence or its withdrawal, which no node could then read. It may hold
+     * fences that were being written as it was unmounted.
      */
     private static void requireMounted(ClusterArchive archive) throws IOException {
-        if (archive.store().list(archive.folder()).stream().allMatch(each -> each.name().equals(Claims.FOLDER)))
+        if (archive.store().list(archive.folder()).stream().allMatch(each -> each.name().equals(ArchiveFences.FOLDER)))
             throw new IOException(archive.store().describe(archive.folder()) + " is missing");
     }
 }

@@ -89,9 +89,9 @@ public final class LastState {
         return Optional.empty();
     }
 
-    /** See {@link Claims#haveGivenUp}. It blocks. */
+    /** See {@link ArchiveFences#haveGivenUp}. It blocks. */
     public boolean isGivenUp() throws IOException {
-        return Claims.in(archive.cluster()).haveGivenUp(archive.shard(), extent.stretch().history());
+        return ArchiveFences.in(archive.cluster()).haveGivenUp(archive.shard(), extent.stretch().history());
     }
 
     public long timeMicros() {

@@ -286,37 +286,37 @@ public final class RestorePlanner {
 
     /**
      * A lineage that was given up may have run ahead of the one that took its place, or on beside it. It must not be restored with
-     * a shard that has heard from the other. A forcing that a checkpoint already had, and that no lineage here claims, may be from
+     * a shard that has heard from the other. A forcing that a checkpoint already had, and that no lineage here fences, may be from
      * before a restore that left an added shard empty.
      */
     private void requireOneHistory(List<Way> ways, long timeMicros) throws NotRestorable {
         for (int shard = 0; shard < ways.size(); shard++) {
             Way way = ways.get(shard);
             for (Forcing forcing : way.end.forcings()) {
-                // A copy that obeys an order takes the other shards' news without their time, and that of their orders too.
+                // A copy that obeys a force request takes the other shards' news without their time, and that of their force requests too.
                 boolean isInCheckpoint = way.start.forcings().contains(forcing);
-                if ((forcing.isOrder() && !isInCheckpoint) || forcing.shard() >= ways.size()
+                if ((forcing.isForceRequest() && !isInCheckpoint) || forcing.shard() >= ways.size()
                         || ways.get(forcing.shard()).end.forcings().contains(forcing))
                     continue;
-                Optional<Standing> claimant = extents.get(forcing.shard()).stream().map(Extent::last)
+                Optional<Standing> fencer = extents.get(forcing.shard()).stream().map(Extent::last)
                         .filter(Objects::nonNull).map(Chunk.Head::end).filter(end -> end.forcings().contains(forcing))
                         .findFirst();
                 // One that runs takes the time too, so it had not heard of this before that shard was first forced.
-                if (!isInCheckpoint && claimant.flatMap(end -> end.forcedMicros().stream().min(Long::compare))
+                if (!isInCheckpoint && fencer.flatMap(end -> end.forcedMicros().stream().min(Long::compare))
                         .filter(first -> timeMicros < first).isPresent())
                     continue;
                 boolean mayBeInherited = forcing.shard() >= origin.genesis().shards() && restores() > 0;
-                if (claimant.isPresent() || !mayBeInherited || !isInCheckpoint)
+                if (fencer.isPresent() || !mayBeInherited || !isInCheckpoint)
                     throw mixed(way, Math.max(shard, forcing.shard()), forcing.shard(), timeMicros);
             }
-            // A new shard remembers no other's order, but the others remember its own.
-            var order = new Forcing(shard, way.route.stretch().lineageId(), true);
+            // A new shard remembers no other's force request, but the others remember its own.
+            var forceRequest = new Forcing(shard, way.route.stretch().lineageId(), true);
             // One that was forced before it was needed gets slots only once shard 0 has heard of that.
             if (way.route.checkpoint().timeMicros() < Coverage.neededFrom(coverage, origin.genesis().shards(), shard)
-                    && way.start.forcings().contains(order) && !ways.getFirst().end.forcings().contains(order))
+                    && way.start.forcings().contains(forceRequest) && !ways.getFirst().end.forcings().contains(forceRequest))
                 throw mixed(way, shard, shard, timeMicros);
             for (int other = 0; other < shard; other++) {
-                if (isHeardOnlyAfterAForcing(order, other, ways.get(other))) throw mixed(way, shard, other, timeMicros);
+                if (isHeardOnlyAfterAForcing(forceRequest, other, ways.get(other))) throw mixed(way, shard, other, timeMicros);
             }
         }
     }

@@ -10,7 +10,7 @@ import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Register;
 import org.payledger.ledger.shard.moves.MilestoneBook;
-import org.payledger.ledger.shard.recovery.LostClaims;
+import org.payledger.ledger.shard.recovery.LostReservations;
 import org.payledger.ledger.shard.state.Header;
 import org.payledger.ledger.shard.state.ResendingGate;
 import org.payledger.ledger.shard.state.RowKeys;
@@ -54,9 +54,9 @@ public final class RestoredShard {
             if (!Disk.list(checkpoint).isEmpty()) store.restore(checkpoint);
             // This throws if the backup is of a later cluster version.
             Header.advanceClock(store, rules, timeMicros);
-            LostClaims.restartCount(store);
+            LostReservations.restartCount(store);
             MilestoneBook.forgetForcingsFrom(shards, store);
-            LostClaims.noteRestore(store, timeMicros);
+            LostReservations.noteRestore(store, timeMicros);
             boolean isFinalized = clusterVersion >= Gateway.VERSION_7;
             if (isFinalized) ResendingGate.beginIn(store);
             if (isFinalized) UncheckedStops.noteRestore(store, rules);

@@ -20,11 +20,11 @@ import org.payledger.server.objects.ObjectStore;
 import org.payledger.storage.files.FileFailures;
 
 /**
- * A restore's {@linkplain Claims claim} to be the ledger. It {@linkplain Fence fences} the source's cluster, in every archive that
+ * A restore's {@linkplain ArchiveFences fence} around the old cluster. It {@linkplain Fence fences} the source's cluster, in every archive that
  * this has used, and each cluster that took over from it before. It blocks.
  */
 public final class TakeOver implements AutoCloseable {
-    /** Lets so much time pass that every leader which reaches its archive has uploaded, and has read the claims. */
+    /** Lets so much time pass that every leader which reaches its archive has uploaded, and has read the fences. */
     @FunctionalInterface
     public interface Pause {
         void waitOutUploads() throws IOException;
@@ -51,8 +51,8 @@ public final class TakeOver implements AutoCloseable {
 
     /**
      * @param archive null if the new cluster has none
-     * @param reachMicros the time up to which it has the claimed cluster's history
-     * @param number greater than that of each earlier claim in the same archive
+     * @param reachMicros the time up to which it has the fenced cluster's history
+     * @param number greater than that of each earlier fence in the same archive
      */
     private record Successor(@Nullable String archive, long reachMicros, int number) {}
 
@@ -69,10 +69,10 @@ public final class TakeOver implements AutoCloseable {
     private final List<String> unreached = new ArrayList<>();
     private final List<String> successors = new ArrayList<>();
     private final Map<String, ClusterArchive.Move> lastMoves = new HashMap<>();
-    /** For each cluster, those that have claimed it. */
-    private final Map<String, List<String>> claimants = new HashMap<>();
+    /** For each cluster, those that have fenced it. */
+    private final Map<String, List<String>> fencers = new HashMap<>();
     private final Set<String> haveRun = new HashSet<>();
-    private @Nullable String claim;
+    private @Nullable String raised;
 
     private TakeOver(Function<Location, ObjectStore> opener, Executor briefly) {
         this.briefly = briefly;
@@ -85,7 +85,7 @@ public final class TakeOver implements AutoCloseable {
     }
 
     /**
-     * Finds where a takeover has to claim, and writes nothing. What cannot be read is {@link #unreached}.
+     * Finds where a takeover has to fence, and writes nothing. What cannot be read is {@link #unreached}.
      *
      * @param sources archives of the cluster that is restored, and of any other that may be the ledger
      * @param briefly runs work that may never end, and waits a while for it
@@ -119,70 +119,70 @@ public final class TakeOver implements AutoCloseable {
 
     private static Optional<Successor> latestIn(ClusterArchive archive) throws IOException {
         List<Successor> all = new ArrayList<>();
-        for (String cluster : Claims.in(archive).successors())
-            all.add(claimOf(cluster, archive));
+        for (String cluster : ArchiveFences.in(archive).successors())
+            all.add(fenceStatusOf(cluster, archive));
         return all.stream().max(Comparator.comparingInt(Successor::number));
     }
 
-    /** Where it claims. Any other cluster than the source's has taken over before, and may hold later payments. */
+    /** Where it fences. Any other cluster than the source's has taken over before, and may hold later payments. */
     public List<Place> places() {
         return List.copyOf(places);
     }
 
     /** The clusters that took over from one, at first hand or not, and have run. */
     public Set<String> heirsOf(String cluster) {
-        return claimantsOf(cluster).filter(haveRun::contains).collect(Collectors.toSet());
+        return fencersOf(cluster).filter(haveRun::contains).collect(Collectors.toSet());
     }
 
     /** Whether a cluster has such an heir. The one that is being restored has run, even if it had no archive to show that. */
     public boolean isReplaced(String cluster, String restored) {
-        return claimantsOf(cluster).anyMatch(each -> each.equals(restored) || haveRun.contains(each));
+        return fencersOf(cluster).anyMatch(each -> each.equals(restored) || haveRun.contains(each));
     }
 
-    private Stream<String> claimantsOf(String cluster) {
+    private Stream<String> fencersOf(String cluster) {
         List<String> line = new ArrayList<>(List.of(cluster));
         for (int next = 0; next < line.size(); next++)
-            claimants.getOrDefault(line.get(next), List.of()).stream().filter(each -> !line.contains(each))
+            fencers.getOrDefault(line.get(next), List.of()).stream().filter(each -> !line.contains(each))
                     .forEach(line::add);
         return line.stream().skip(1);
     }
 
-    /** For each history that the claim may fail to stop, part of a sentence that says why. */
+    /** For each history that the fence may fail to stop, part of a sentence that says why. */
     public List<String> unreached() {
         return List.copyOf(unreached);
     }
 
-    /** The same as the other {@code claim}, for a takeover that must fence every archive. */
-    public void claim(String cluster, @Nullable Location archive, Source source, Pause pause) throws IOException {
-        claim(cluster, archive, source, pause, failure -> {
+    /** The same as the other {@code raiseFence}, for a takeover that must fence every archive. */
+    public void raiseFence(String cluster, @Nullable Location archive, Source source, Pause pause) throws IOException {
+        raiseFence(cluster, archive, source, pause, failure -> {
             throw failure;
         });
     }
 
     /**
-     * Claims the ledger for a new cluster. Once it returns, no node that reaches the archives which were not missed acknowledges
+     * Fences the old cluster for a new cluster. Once it returns, no node that reaches the archives which were not missed acknowledges
      * anything. It watches first, so that a mistake does not stop a cluster that is alive. If it fails, it has tried to withdraw,
-     * and {@link #withdraw} tells whether a claim is left.
+     * and {@link #withdraw} tells whether a fence is left.
      *
      * @param archive the new cluster's, where a later takeover looks for it. Null if it has none
      */
-    public void claim(String cluster, @Nullable Location archive, Source source, Pause pause, Missed missed)
+    public void raiseFence(String cluster, @Nullable Location archive, Source source, Pause pause, Missed missed)
             throws IOException {
         Fence fence = fence();
         watch(fence, missed);
         pause.waitOutUploads();
         watch(fence, missed);
-        String name = Claims.ofTakeOver(cluster);
-        claim = name;
+        String name = ArchiveFences.ofTakeOver(cluster);
+        raised = name;
         try {
             try {
-                fence.claim(name, to -> contentsOf(to, archive, reachIn(to, source)));
+                fence.raise(name, to -> contentsOf(to, archive, reachIn(to, source)));
             } catch (IOException e) {
                 missed.accept(e);
             }
             for (Place place : places) {
                 tryInFormersOf(place,
-                        former -> former.claim(name, to -> contentsOf(to, archive, reachIn(archiveAt(place), source))));
+                        former -> former.raise(name, to -> contentsOf(to, archive, reachIn(archiveAt(place), source))));
             }
             pause.waitOutUploads();
             watch(fence, missed);
@@ -198,11 +198,11 @@ public final class TakeOver implements AutoCloseable {
 
     /** Lets the old cluster serve again. Call it only if the new one can never start. */
     public void withdraw() throws IOException {
-        String name = claim;
+        String name = raised;
         if (name == null) return;
         try {
             fence().withdraw(name);
-            claim = null;
+            raised = null;
         } finally {
             places.forEach(place -> tryInFormersOf(place, former -> former.withdraw(name)));
         }
@@ -225,17 +225,17 @@ public final class TakeOver implements AutoCloseable {
             case UPLOAD -> "the cluster " + archive.cluster() + " still uploads to "
                     + archive.store().describe(archive.folder())
                     + ", so it may be serving. Stop all its nodes, and give the command again";
-            case DISPUTE -> "the cluster " + archive.cluster() + " was serving when it read the claim in "
+            case DISPUTE -> "the cluster " + archive.cluster() + " was serving when it read the fence in "
                     + archive.store().describe(archive.folder())
                     + ". Let it upload its last payments, stop all its nodes, and give the command again";
             case TAKEOVER, FORCED_QUORUM -> "another restore is taking the ledger over. Let only one of them run";
         });
     }
 
-    private static byte[] contentsOf(ClusterArchive claimed, @Nullable Location archive, long reachMicros)
+    private static byte[] contentsOf(ClusterArchive fenced, @Nullable Location archive, long reachMicros)
             throws IOException {
         return FORMAT.seal(new Successor(archive == null ? null : archive.text(), reachMicros,
-                latestIn(claimed).map(last -> last.number + 1).orElse(0)));
+                latestIn(fenced).map(last -> last.number + 1).orElse(0)));
     }
 
     /**
@@ -264,18 +264,18 @@ public final class TakeOver implements AutoCloseable {
         });
     }
 
-    /** The archives of the clusters that have claimed one. */
+    /** The archives of the clusters that have fenced one. */
     public static List<Place> successorsOf(ClusterArchive archive) throws IOException {
         List<Place> found = new ArrayList<>();
-        for (String cluster : Claims.in(archive).successors()) {
-            String location = claimOf(cluster, archive).archive;
+        for (String cluster : ArchiveFences.in(archive).successors()) {
+            String location = fenceStatusOf(cluster, archive).archive;
             if (location != null) found.add(new Place(new Location(location), cluster));
         }
         return found;
     }
 
-    private static Successor claimOf(String successor, ClusterArchive claimed) throws IOException {
-        return FORMAT.read(claimed.store(), Claims.objectOf(claimed, Claims.ofTakeOver(successor)));
+    private static Successor fenceStatusOf(String successor, ClusterArchive fenced) throws IOException {
+        return FORMAT.read(fenced.store(), ArchiveFences.objectOf(fenced, ArchiveFences.ofTakeOver(successor)));
     }
 
     @Override
@@ -289,11 +289,11 @@ public final class TakeOver implements AutoCloseable {
         archive.movedTo(place.location).forEach(next -> leads.add(new Place(next, place.cluster)));
         archive.moveAfter(0).ifPresent(move -> lastMoves.merge(place.cluster, move,
                 (one, other) -> one.mapVersion() > other.mapVersion() ? one : other));
-        for (String cluster : Claims.in(archive).successors()) {
-            claimants.computeIfAbsent(place.cluster, _ -> new ArrayList<>()).add(cluster);
+        for (String cluster : ArchiveFences.in(archive).successors()) {
+            fencers.computeIfAbsent(place.cluster, _ -> new ArrayList<>()).add(cluster);
             if (successors.contains(cluster)) continue;
             successors.add(cluster);
-            String location = claimOf(cluster, archive).archive;
+            String location = fenceStatusOf(cluster, archive).archive;
             if (location == null) unreached.add("the cluster " + cluster + " took over before, with no archive");
             else
                 leads.add(new Place(new Location(location), cluster));
@@ -304,27 +304,27 @@ public final class TakeOver implements AutoCloseable {
     /** The source has only so much of an earlier cluster's history as it was given. */
     private long reachIn(ClusterArchive archive, Source source) throws IOException {
         if (archive.cluster().equals(source.cluster)) return source.timeMicros;
-        OptionalLong given = Claims.in(archive).successors().contains(source.cluster)
-                ? OptionalLong.of(claimOf(source.cluster, archive).reachMicros)
+        OptionalLong given = ArchiveFences.in(archive).successors().contains(source.cluster)
+                ? OptionalLong.of(fenceStatusOf(source.cluster, archive).reachMicros)
                 : reachOf(archive);
         return Math.min(source.timeMicros, given.isPresent() ? given.getAsLong() : measure(archive));
     }
 
     /**
      * The latest time to which any of a cluster's archives can restore it. If none can, the date when the first was begun. One that
-     * has gone out of reach must not keep another from being claimed, and without it the old nodes can only list too much.
+     * has gone out of reach must not keep another from being fenced, and without it the old nodes can only list too much.
      */
-    private long measure(ClusterArchive claimed) throws IOException {
+    private long measure(ClusterArchive fenced) throws IOException {
         long reach = -1;
         long begun = Long.MAX_VALUE;
         for (Place place : places) {
-            if (!place.cluster.equals(claimed.cluster())) continue;
+            if (!place.cluster.equals(fenced.cluster())) continue;
             try {
                 var planner = new RestorePlanner(archiveAt(place), Runnable::run, _ -> {});
                 reach = planner.spans().stream().mapToLong(Span::untilMicros).reduce(reach, Math::max);
                 begun = Math.min(begun, planner.origin().begunMicros());
             } catch (IOException e) {
-                if (archiveAt(place).equals(claimed)) throw e;
+                if (archiveAt(place).equals(fenced)) throw e;
             }
         }
         return reach < 0 ? begun : reach;

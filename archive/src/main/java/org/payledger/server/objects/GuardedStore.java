@@ -26,7 +26,7 @@ final class GuardedStore implements ObjectStore {
      * @param retryFor how long a call is repeated while the store says that it is {@link Busy}
      */
     record Limits(Duration silence, Duration rereadAfter, Duration retryFor) {
-        /** A node must see a claim within seconds of a mount's replacement. */
+        /** A node must see a fence within seconds of a mount's replacement. */
         static final Limits DIRECTORY = new Limits(Duration.ofSeconds(30), Duration.ofSeconds(4), Duration.ZERO);
         /** A silent connection fails by itself, long before this. */
         static final Limits BUCKET = new Limits(Duration.ofMinutes(5), Duration.ofMinutes(5), Duration.ofSeconds(15));

@@ -15,7 +15,7 @@ final class ThreadBudget {
     /** Beyond this many, a call must first pass its {@link Probe}. */
     static final int UNPROBED = 64;
     static final int MOST = 256;
-    /** A listing is all that a node needs to learn of a claim, so nothing else can use up its threads. */
+    /** A listing is all that a node needs to learn of a fence, so nothing else can use up its threads. */
     static final int MOST_FOR_LISTINGS = 512;
 
     /** @param needsProbe whether so many threads are in use that this one must not be left behind */

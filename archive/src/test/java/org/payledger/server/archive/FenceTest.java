@@ -20,52 +20,52 @@ import org.payledger.server.objects.DirectoryStore;
 /** What objects to the fence around one shard, and to the one around a cluster. */
 final class FenceTest {
     private final ClusterArchive archive;
-    private final Fence order;
+    private final Fence forceRequest;
     private final Fence takeOver;
 
     FenceTest(@TempDir Path root) throws IOException {
         archive = new ClusterArchive(new DirectoryStore(root), "old");
         archive.begin(new ClusterArchive.Origin(1, 0, LedgerRules.defaults(1), SlotMap.even(1)));
-        order = Fence.aroundShard(archive, 0);
+        forceRequest = Fence.aroundShard(archive, 0);
         takeOver = Fence.aroundClusters(List.of(archive), List.of("earlier"));
     }
 
     @Test
     void anUploadObjectsOnlyToAFenceAroundItsShard() throws IOException {
         upload(0, 1);
-        assertThat(signOf(order)).isEmpty();
+        assertThat(signOf(forceRequest)).isEmpty();
         assertThat(signOf(takeOver)).isEmpty();
 
         upload(1, 1);
 
-        assertThat(signOf(order)).isEmpty();
+        assertThat(signOf(forceRequest)).isEmpty();
         assertThat(signOf(takeOver)).contains(Sign.UPLOAD);
     }
 
     @Test
-    void anOrderOutranksEarlierOrdersAndGivesWayToALaterOne() throws IOException {
-        Claims.make(archive, Claims.nameOf(0, new History(1, 9000)));
-        assertThat(signOf(order)).isEmpty();
+    void aForceRequestOutranksEarlierForceRequestsAndGivesWayToALaterOne() throws IOException {
+        ArchiveFences.make(archive, ArchiveFences.nameOf(0, new History(1, 9000)));
+        assertThat(signOf(forceRequest)).isEmpty();
         assertThat(signOf(takeOver)).isEmpty();
-        History own = order.outranking(new History(1, 5));
-        order.claim(Claims.nameOf(0, own));
-        Claims.make(archive, Claims.nameOf(1, new History(1, 7)));
-        assertThat(Claims.in(archive).of(0)).hasSize(2).endsWith(own);
-        assertThat(signOf(order)).isEmpty();
+        History own = forceRequest.outranking(new History(1, 5));
+        forceRequest.raise(ArchiveFences.nameOf(0, own));
+        ArchiveFences.make(archive, ArchiveFences.nameOf(1, new History(1, 7)));
+        assertThat(ArchiveFences.in(archive).of(0)).hasSize(2).endsWith(own);
+        assertThat(signOf(forceRequest)).isEmpty();
 
-        Claims.make(archive, Claims.nameOf(0, new History(1, 7)));
+        ArchiveFences.make(archive, ArchiveFences.nameOf(0, new History(1, 7)));
 
-        assertThat(signOf(order)).contains(Sign.FORCED_QUORUM);
+        assertThat(signOf(forceRequest)).contains(Sign.FORCED_QUORUM);
         assertThat(signOf(takeOver)).isEmpty();
     }
 
     @Test
     void aTakeOverObjectsToEveryFenceThatDoesNotSupersedeIt() throws IOException {
-        Claims.make(archive, Claims.ofTakeOver("earlier"));
-        assertThat(signOf(order)).contains(Sign.TAKEOVER);
+        ArchiveFences.make(archive, ArchiveFences.ofTakeOver("earlier"));
+        assertThat(signOf(forceRequest)).contains(Sign.TAKEOVER);
         assertThat(signOf(takeOver)).isEmpty();
 
-        Claims.make(archive, Claims.ofTakeOver("rival"));
+        ArchiveFences.make(archive, ArchiveFences.ofTakeOver("rival"));
 
         assertThat(signOf(takeOver)).contains(Sign.TAKEOVER);
     }
@@ -81,20 +81,20 @@ final class FenceTest {
     }
 
     @Test
-    void aMountPointThatHoldsOnlyStrayClaimsIsNoArchive(@TempDir Path bare) throws IOException {
+    void aMountPointThatHoldsOnlyStrayFencesIsNoArchive(@TempDir Path bare) throws IOException {
         var stray = new ClusterArchive(new DirectoryStore(bare), "old");
-        Claims.withdraw(stray, Claims.ofTakeOver("earlier"));
+        ArchiveFences.withdraw(stray, ArchiveFences.ofTakeOver("earlier"));
 
         assertThatThrownBy(() -> Fence.aroundShard(stray, 0).watch()).hasMessageContaining("is missing");
     }
 
     @Test
-    void aClaimThatDidNotReachTheArchiveFencesNothing() throws IOException {
-        String name = Claims.ofTakeOver("new");
-        takeOver.claim(name);
+    void aFenceThatDidNotReachTheArchiveFencesNothing() throws IOException {
+        String name = ArchiveFences.ofTakeOver("new");
+        takeOver.raise(name);
         assertThat(signOf(takeOver)).isEmpty();
 
-        archive.store().delete(Claims.objectOf(archive, name));
+        archive.store().delete(ArchiveFences.objectOf(archive, name));
 
         assertThatThrownBy(takeOver::watch).hasMessageContaining("is missing");
     }

@@ -85,9 +85,9 @@ final class RestorePlannerTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aShardThatWasForcedWithASlowClockIsNotRestoredBesideOneFromBeforeAForcedQuorumThatItKnows(
-            boolean wereOrderedTogether)
+            boolean wereRequestedTogether)
             throws IOException {
-        List<Forcing> known = List.of(new Forcing(1, 42, wereOrderedTogether));
+        List<Forcing> known = List.of(new Forcing(1, 42, wereRequestedTogether));
         log(1, FIRST, 990, List.of());
         log(1, FORCED, 1000, List.of(SECONDS.toMicros(995)), known);
         log(0, FORCED, 1000, List.of(SECONDS.toMicros(500)), known);
@@ -98,16 +98,16 @@ final class RestorePlannerTest {
         assertThat(planner.newest().point().timeMicros()).isEqualTo(SECONDS.toMicros(500) - 1);
     }
 
-    /** A new shard has no time until it has heard from another, and remembers no other's order until slots move to it. */
+    /** A new shard has no time until it has heard from another, and remembers no other's force request until slots move to it. */
     @ParameterizedTest(name = "{0}")
     @CsvSource(textBlock = """
-            it remembers another's order,             1, false, 0
+            it remembers another's force request,             1, false, 0
             a later lineage remembers its own,        2, true,  950
             nobody else has heard of its own,         2, false, 0
             """)
-    void anAddedShardThatWasForcedAtAnEarlyTimeSpoilsOnlyTheTimesThatNeedIt(String name, int orderOf,
+    void anAddedShardThatWasForcedAtAnEarlyTimeSpoilsOnlyTheTimesThatNeedIt(String name, int forceRequestOf,
             boolean hasLaterLineage, long checkpointSeconds) throws IOException {
-        List<Forcing> known = List.of(new Forcing(orderOf, FORCED.lineageId(), true));
+        List<Forcing> known = List.of(new Forcing(forceRequestOf, FORCED.lineageId(), true));
         if (hasLaterLineage) log(1, FORCED, 1000, List.of(SECONDS.toMicros(995)), known);
         archive.shard(1).append(FIRST, 1, List.of(new LogEntry(1, 1, 0, new byte[0])),
                 new Standing(SECONDS.toMicros(990), 0, 0,

@@ -34,15 +34,15 @@ final class TakeOverTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
-    void isDeclinedAndLeavesNoClaimIfTheOldClusterUploads(int duringPause) throws IOException {
+    void isDeclinedAndLeavesNoFenceIfTheOldClusterUploads(int duringPause) throws IOException {
         var pauses = new AtomicInteger();
 
         assertThatThrownBy(() -> takeOver("new", () -> {
-            assertThat(Claims.in(old).successors()).hasSize(pauses.get());
+            assertThat(ArchiveFences.in(old).successors()).hasSize(pauses.get());
             if (pauses.incrementAndGet() == duringPause) upload(old, 1);
         })).isInstanceOf(TakeOver.Declined.class).hasMessageContaining("still uploads");
 
-        assertThat(Claims.in(old).successor()).isEmpty();
+        assertThat(ArchiveFences.in(old).successor()).isEmpty();
     }
 
     @Test
@@ -50,36 +50,36 @@ final class TakeOverTest {
         takeOver("earlier", () -> begun(second, "earlier"));
         takeOver("later", () -> {});
 
-        assertThat(Claims.in(new ClusterArchive(second.open(), "earlier")).successor()).contains("later");
-        assertThat(Claims.in(new ClusterArchive(second.open(), "later")).successor()).isEmpty();
+        assertThat(ArchiveFences.in(new ClusterArchive(second.open(), "earlier")).successor()).contains("later");
+        assertThat(ArchiveFences.in(new ClusterArchive(second.open(), "later")).successor()).isEmpty();
     }
 
     @Test
-    void claimsTheArchiveThatTheClusterHasMovedTo() throws IOException {
+    void fencesTheArchiveThatTheClusterHasMovedTo() throws IOException {
         ClusterArchive moved = begun(second, "old");
         old.note(new ClusterArchive.Move(7, new ArchiveSettings(second.text(), 1)));
 
         takeOver("new", () -> {});
 
-        assertThat(Claims.in(moved).successor()).contains("new");
+        assertThat(ArchiveFences.in(moved).successor()).contains("new");
     }
 
     @Test
-    void givesWayToARestoreThatClaimsMeanwhile() throws IOException {
+    void givesWayToARestoreThatFencesMeanwhile() throws IOException {
         assertThatThrownBy(() -> takeOver("slow", () -> {
-            if (Claims.in(old).successor().isEmpty()) takeOver("quick", () -> {});
+            if (ArchiveFences.in(old).successor().isEmpty()) takeOver("quick", () -> {});
         })).hasMessageContaining("another restore");
 
-        assertThat(Claims.in(old).successors()).containsExactly("quick");
+        assertThat(ArchiveFences.in(old).successors()).containsExactly("quick");
     }
 
     @Test
-    void aWithdrawnClaimStaysSoIfItsWriteArrivesLate() throws IOException {
-        Claims.withdraw(old, Claims.nameOf(0, new History(1, 5)));
-        Claims.make(old, Claims.nameOf(0, new History(1, 5)));
-        Claims.make(old, Claims.nameOf(0, new History(1, 3)));
+    void aWithdrawnFenceStaysSoIfItsWriteArrivesLate() throws IOException {
+        ArchiveFences.withdraw(old, ArchiveFences.nameOf(0, new History(1, 5)));
+        ArchiveFences.make(old, ArchiveFences.nameOf(0, new History(1, 5)));
+        ArchiveFences.make(old, ArchiveFences.nameOf(0, new History(1, 3)));
 
-        assertThat(Claims.in(old).of(0)).containsExactly(new History(1, 3));
+        assertThat(ArchiveFences.in(old).of(0)).containsExactly(new History(1, 3));
     }
 
     @Test
@@ -133,17 +133,17 @@ final class TakeOverTest {
     }
 
     @Test
-    void formerArchivesAreClaimedAndReleasedButNeedNotExist() throws IOException {
+    void formerArchivesAreFencedAndReleasedButNeedNotExist() throws IOException {
         ClusterArchive former = begun(second, "old");
         Location lost = new Location(second + "-lost");
         old.noteFormer(lost.text(), 1);
         old.noteFormer(second.text(), 2);
         try (var takeOver = TakeOver.from(List.of(new TakeOver.Place(first, "old")), Location::open)) {
-            takeOver.claim("new", null, new TakeOver.Source("old", 0), () -> {});
-            assertThat(Claims.in(former).successor()).contains("new");
+            takeOver.raiseFence("new", null, new TakeOver.Source("old", 0), () -> {});
+            assertThat(ArchiveFences.in(former).successor()).contains("new");
             takeOver.withdraw();
         }
-        assertThat(Claims.in(former).successor()).isEmpty();
+        assertThat(ArchiveFences.in(former).successor()).isEmpty();
         assertThat(lost.directory()).doesNotExist();
     }
 
@@ -158,9 +158,9 @@ final class TakeOverTest {
     @Test
     void aFailedWithdrawalDoesNotHideThatTheOldClusterUploads() {
         assertThatThrownBy(() -> takeOver("new", () -> {
-            if (Claims.in(old).successor().isEmpty()) return;
+            if (ArchiveFences.in(old).successor().isEmpty()) return;
             upload(old, 1);
-            refuseClaims(first);
+            refuseFences(first);
         })).isInstanceOf(TakeOver.Declined.class).hasMessageContaining("still uploads");
     }
 
@@ -169,30 +169,30 @@ final class TakeOverTest {
         ClusterArchive moved = movedToSecond();
 
         assertThatThrownBy(() -> takeOver("new", () -> {
-            if (Claims.in(moved).successor().isEmpty()) return;
+            if (ArchiveFences.in(moved).successor().isEmpty()) return;
             upload(moved, 1);
             Files.createFile(unmount(first));
         })).isInstanceOf(TakeOver.Declined.class).hasMessageContaining("still uploads");
 
-        assertThat(Claims.in(moved).successor()).isEmpty();
+        assertThat(ArchiveFences.in(moved).successor()).isEmpty();
     }
 
     @Test
     void aWithdrawalGoesOnPastAnArchiveThatRefusesIt() throws IOException {
         ClusterArchive moved = movedToSecond();
         try (var takeOver = TakeOver.from(List.of(new TakeOver.Place(first, "old")), Location::open)) {
-            takeOver.claim("new", null, new TakeOver.Source("old", 0), () -> {});
-            refuseClaims(first);
+            takeOver.raiseFence("new", null, new TakeOver.Source("old", 0), () -> {});
+            refuseFences(first);
 
             assertThatThrownBy(takeOver::withdraw).isInstanceOf(IOException.class);
         }
-        assertThat(Claims.in(moved).successor()).isEmpty();
+        assertThat(ArchiveFences.in(moved).successor()).isEmpty();
     }
 
     @Test
     void aWithdrawalIsNotWrittenToABareMountPoint() throws IOException {
         try (var takeOver = TakeOver.from(List.of(new TakeOver.Place(first, "old")), Location::open)) {
-            takeOver.claim("new", null, new TakeOver.Source("old", 0), () -> {});
+            takeOver.raiseFence("new", null, new TakeOver.Source("old", 0), () -> {});
             Path bare = Files.createDirectory(unmount(first));
 
             assertThatThrownBy(takeOver::withdraw).hasMessageContaining("is missing");
@@ -201,39 +201,39 @@ final class TakeOverTest {
     }
 
     @Test
-    void anUnwritableArchiveRefusesTheTakeOverAndLeavesNoClaimInTheOthers() throws IOException {
+    void anUnwritableArchiveRefusesTheTakeOverAndLeavesNoFenceInTheOthers() throws IOException {
         ClusterArchive moved = movedToSecond();
-        refuseClaims(second);
+        refuseFences(second);
 
         assertThatThrownBy(() -> takeOver("new", () -> {})).isInstanceOf(IOException.class)
                 .isNotInstanceOf(TakeOver.Declined.class);
 
-        assertThat(Claims.in(old).and(Claims.in(moved)).successor()).isEmpty();
+        assertThat(ArchiveFences.in(old).and(ArchiveFences.in(moved)).successor()).isEmpty();
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"old", "unknown"})
-    void aTakeOverThatDoesWithoutALostArchiveClaimsTheOthers(String source) throws IOException {
+    void aTakeOverThatDoesWithoutALostArchiveFencesTheOthers(String source) throws IOException {
         ClusterArchive moved = movedToSecond();
         List<IOException> missed = new ArrayList<>();
         try (var takeOver = TakeOver.from(List.of(new TakeOver.Place(first, "old")), Location::open)) {
             Files.createFile(unmount(first));
-            takeOver.claim("new", null, new TakeOver.Source(source, 0), () -> {}, missed::add);
+            takeOver.raiseFence("new", null, new TakeOver.Source(source, 0), () -> {}, missed::add);
         }
-        assertThat(Claims.in(moved).successor()).contains("new");
+        assertThat(ArchiveFences.in(moved).successor()).contains("new");
         assertThat(missed).isNotEmpty();
     }
 
     @Test
     void aTakeOverThatDoesWithoutAnUnwritableArchiveStillGivesWayToARival() throws IOException {
         ClusterArchive moved = movedToSecond();
-        refuseClaims(first);
+        refuseFences(first);
         try (var takeOver = TakeOver.from(List.of(new TakeOver.Place(first, "old")), Location::open)) {
-            assertThatThrownBy(() -> takeOver.claim("new", null, new TakeOver.Source("old", 0), () -> {
-                if (Claims.in(moved).successor().isPresent()) Claims.make(moved, Claims.ofTakeOver("rival"));
+            assertThatThrownBy(() -> takeOver.raiseFence("new", null, new TakeOver.Source("old", 0), () -> {
+                if (ArchiveFences.in(moved).successor().isPresent()) ArchiveFences.make(moved, ArchiveFences.ofTakeOver("rival"));
             }, _ -> {})).isInstanceOf(TakeOver.Declined.class).hasMessageContaining("another restore");
         }
-        assertThat(Claims.in(moved).successors()).containsExactly("rival");
+        assertThat(ArchiveFences.in(moved).successors()).containsExactly("rival");
     }
 
     private ClusterArchive movedToSecond() throws IOException {
@@ -242,10 +242,10 @@ final class TakeOverTest {
     }
 
     /** A link to nowhere lists as empty and takes no write, even from root. */
-    private static void refuseClaims(Location location) throws IOException {
-        Path claims = Path.of(location.text(), "cluster-old", "claims");
-        Disk.deleteTree(claims);
-        Files.createSymbolicLink(claims, Path.of("nowhere"));
+    private static void refuseFences(Location location) throws IOException {
+        Path fences = Path.of(location.text(), "cluster-old", "claims");
+        Disk.deleteTree(fences);
+        Files.createSymbolicLink(fences, Path.of("nowhere"));
     }
 
     /** Returns the path, at which nothing is left. */
@@ -267,7 +267,7 @@ final class TakeOverTest {
 
     private void takeOver(String cluster, TakeOver.Source source, TakeOver.Pause pause) throws IOException {
         try (var takeOver = TakeOver.from(List.of(new TakeOver.Place(first, "old")), Location::open)) {
-            takeOver.claim(cluster, second, source, pause);
+            takeOver.raiseFence(cluster, second, source, pause);
         }
     }
 

@@ -132,7 +132,7 @@ final class Transport {
 
     /**
      * Completes once some node has just answered, or none seems about to. A request that cannot be copied would otherwise
-     * wait for each silent node in turn, and operators give such orders just when nodes are down.
+     * wait for each silent node in turn, and operators give such force requests just when nodes are down.
      */
     private CompletableFuture<Boolean> scout(Set<URI> avoided) {
         int scouts = Math.min(MOST_SCOUTS, nodes.count() - avoided.size());

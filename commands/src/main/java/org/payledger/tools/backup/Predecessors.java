@@ -39,7 +39,7 @@ final class Predecessors implements AutoCloseable {
     private final TakeOver takeOver;
     private boolean hasBegunArchive;
 
-    /** @param successor the new cluster, whose archive has an identity and is begun before the claim */
+    /** @param successor the new cluster, whose archive has an identity and is begun before the fence */
     Predecessors(RestoreSource.Found source, ClusterMap successor) {
         this.source = source;
         this.successor = successor;
@@ -50,16 +50,16 @@ final class Predecessors implements AutoCloseable {
 
     /**
      * @param wantsLatest whether anything later than the source refuses the restore
-     * @param isOldClusterGone the operator's word, which stands in for each archive that cannot be claimed, and for no other
+     * @param isOldClusterGone the operator's word, which stands in for each archive that cannot be fenced, and for no other
      */
-    void claim(boolean wantsLatest, boolean isOldClusterGone, Consumer<String> say) throws IOException {
+    void raiseFence(boolean wantsLatest, boolean isOldClusterGone, Consumer<String> say) throws IOException {
         RestorePoint point = source.point();
         List<Place> rivals = notReplaced();
         if (wantsLatest) source.requireLatest(laterAmong(rivals));
         else
             laterAmong(rivals.stream().filter(place -> !place.cluster().equals(point.history())).toList())
                     .forEach(later -> say.accept("This gives up a later history: " + later));
-        if (!isOldClusterGone && !unreached.isEmpty()) throw unclaimed(String.join("; ", unreached));
+        if (!isOldClusterGone && !unreached.isEmpty()) throw unfenced(String.join("; ", unreached));
         if (takeOver.places().isEmpty()) {
             beginArchive();
             return;
@@ -67,7 +67,7 @@ final class Predecessors implements AutoCloseable {
         say.accept("Making sure that the old cluster has stopped...");
         Set<String> missed = new LinkedHashSet<>();
         try {
-            takeOver.claim(successor.cluster(), archive, new TakeOver.Source(point.history(), point.timeMicros()),
+            takeOver.raiseFence(successor.cluster(), archive, new TakeOver.Source(point.history(), point.timeMicros()),
                     () -> {
                         waitOutUploads();
                         beginArchive();
@@ -79,9 +79,9 @@ final class Predecessors implements AutoCloseable {
             throw new CommandFailure(CommandFailure.describe(e) + ". For a drill, give --copy instead");
         } catch (IOException e) {
             if (isOldClusterGone) throw e;
-            throw unclaimed(CommandFailure.describe(e));
+            throw unfenced(CommandFailure.describe(e));
         }
-        missed.forEach(why -> say.accept("An archive of the old cluster could not be claimed or watched: " + why));
+        missed.forEach(why -> say.accept("An archive of the old cluster could not be fenced or watched: " + why));
         if (wantsLatest) source.requireLatest(laterAmong(rivals));
     }
 
@@ -94,7 +94,7 @@ final class Predecessors implements AutoCloseable {
                 new ClusterArchive(store, successor.cluster()).abandon(identity());
             }
         } catch (IOException e) {
-            say.accept("A claim may be left, which keeps the old cluster from serving: " + CommandFailure.describe(e));
+            say.accept("A fence may be left, which keeps the old cluster from serving: " + CommandFailure.describe(e));
         }
     }
 
@@ -103,7 +103,7 @@ final class Predecessors implements AutoCloseable {
         takeOver.close();
     }
 
-    /** The new nodes must then read their claims before they first serve, and a later restore can tell that they never did. */
+    /** The new nodes must then read their fences before they first serve, and a later restore can tell that they never did. */
     private void beginArchive() {
         if (archive == null || hasBegunArchive) return;
         try (ObjectStore store = archive.openAsGuest()) {
@@ -127,7 +127,7 @@ final class Predecessors implements AutoCloseable {
 
     /**
      * The source's cluster, and each other one of its ledger in the locations at hand, since an earlier release's restores left no
-     * claims and its backups name no cluster. A copy and the ledger never stop each other.
+     * fences and its backups name no cluster. A copy and the ledger never stop each other.
      */
     private List<Place> find() {
         RestorePoint point = source.point();
@@ -181,7 +181,7 @@ final class Predecessors implements AutoCloseable {
         return later;
     }
 
-    private static CommandFailure unclaimed(String why) {
+    private static CommandFailure unfenced(String why) {
         return new CommandFailure(why + ". So nothing would stop the old cluster from paying beside the new one. If its"
                 + " nodes can never start again, give --old-cluster-is-gone");
     }

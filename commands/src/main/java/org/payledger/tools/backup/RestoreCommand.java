@@ -62,7 +62,7 @@ public final class RestoreCommand implements Callable<Integer> {
     @Option(names = "--copy", description = "Make a copy, as for a drill, and leave the ledger as it is. This is the default on loopback.")
     private boolean copies;
 
-    @Option(names = "--old-cluster-is-gone", description = "Take over even if no archive of the old cluster can be claimed.")
+    @Option(names = "--old-cluster-is-gone", description = "Take over even if no archive of the old cluster can be fenced.")
     private boolean isOldClusterGone;
 
     @Option(names = "--fetch-on-nodes", negatable = true, description = "Have each node fetch its own part when it first starts. Default: on, unless the nodes are on loopback or the source is a copied backup in a directory.")
@@ -116,7 +116,7 @@ public final class RestoreCommand implements Callable<Integer> {
         requireAcceptedLoss(point);
         try (var predecessors = new Predecessors(found, empty)) {
             try {
-                predecessors.claim(asOf == null, isOldClusterGone, err::println);
+                predecessors.raiseFence(asOf == null, isOldClusterGone, err::println);
                 return write(found, directory, empty, sites);
             } finally {
                 if (!directory.holdsCluster()) predecessors.withdraw(err::println);
@@ -148,7 +148,7 @@ public final class RestoreCommand implements Callable<Integer> {
                 : !acceptedLossAfter.isAfter(Instant.EPOCH.plus(point.timeMicros(), ChronoUnit.MICROS));
         String reach = "What is to be restored from " + from.text() + " ends at " + end + ".";
         if (!isAccepted) {
-            throw new CommandFailure("nothing has been claimed or written. " + reach
+            throw new CommandFailure("nothing has been fenced or written. " + reach
                     + (acceptedLossAfter == null ? "" : " That is before " + acceptedLossAfter + ".")
                     + " If the old cluster served for longer, its archive may have been moved, cut off or put back in"
                     + " time, so look for one that reaches further. To lose whatever came later, give"

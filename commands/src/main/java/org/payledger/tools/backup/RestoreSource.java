@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.server.api.Times;
 import org.payledger.server.archive.ArchiveSettings;
-import org.payledger.server.archive.Claims;
+import org.payledger.server.archive.ArchiveFences;
 import org.payledger.server.archive.ClusterArchive;
 import org.payledger.server.archive.RestorePlanner;
 import org.payledger.server.archive.RestorePoint;
@@ -30,7 +30,7 @@ import org.payledger.server.objects.ObjectStore;
 import org.payledger.tools.cli.CommandFailure;
 
 /**
- * Finds what {@code restore --from} means: a backup, one cluster's archive, or a place that holds only one cluster's. Only claims
+ * Finds what {@code restore --from} means: a backup, one cluster's archive, or a place that holds only one cluster's. Only fences
  * choose between histories, since no count or date tells the ledger from a drill or from a cluster that was given up.
  */
 final class RestoreSource {
@@ -158,7 +158,7 @@ final class RestoreSource {
     private Set<String> outrankedAmong(List<ClusterArchive> archives, List<Vault.Listed> backups) throws IOException {
         Set<String> outranked = new HashSet<>();
         for (ClusterArchive archive : archives) {
-            for (String successor : Claims.in(archive).successors()) {
+            for (String successor : ArchiveFences.in(archive).successors()) {
                 if (isRestorable(successor)) outranked.add(archive.cluster());
                 else if (new ClusterArchive(vault.store, successor).lastShard() < 0
                         && backups.stream().noneMatch(backup -> backup.isOf(successor)))
@@ -224,7 +224,7 @@ final class RestoreSource {
         boolean cameBack = archive.moveAfter(0).map(ClusterArchive.Move::successor)
                 .filter(next -> next.location().equals(vault.location.text())).map(ArchiveSettings::sinceMicros)
                 .filter(since -> since < timeMicros).isPresent();
-        if (cameBack && Claims.in(archive).successor().isEmpty()) return List.of();
+        if (cameBack && ArchiveFences.in(archive).successor().isEmpty()) return List.of();
         return Sequels.of(new TakeOver.Place(vault.location, cluster), timeMicros);
     }
 }

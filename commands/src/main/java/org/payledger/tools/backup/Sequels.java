@@ -16,7 +16,7 @@ import org.payledger.server.objects.ObjectStore;
 import org.payledger.tools.cli.CommandFailure;
 
 /**
- * The archives in which a ledger may have gone on after a time. Notes and claims say only where to look: one may have been
+ * The archives in which a ledger may have gone on after a time. Notes and fences say only where to look: one may have been
  * written late, and an archive that a cluster has just moved to may not have caught up.
  */
 final class Sequels {

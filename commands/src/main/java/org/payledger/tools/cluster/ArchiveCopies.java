@@ -16,7 +16,7 @@ import org.payledger.server.shipping.CopyRequest;
 import org.payledger.tools.cli.CommandFailure;
 
 /**
- * Has a node bring its replicas up to their shards' archives, before they are ordered to force a quorum. It asks each new process
+ * Has a node bring its replicas up to their shards' archives, before they are asked to force a quorum. It asks each new process
  * of a node that restarts.
  *
  * @param patience how long it waits, apart from the time in which the node fetches
@@ -67,7 +67,7 @@ record ArchiveCopies(NodeDirectory directory, Starts starts, Duration patience, 
                     + " give the command again.");
         }
         if (!failures.isEmpty())
-            throw new CommandFailure("no order has been given. " + String.join(System.lineSeparator(), failures));
+            throw new CommandFailure("no force request has been given. " + String.join(System.lineSeparator(), failures));
     }
 
     private static boolean isFetching(CopyRequest request) throws IOException {

@@ -292,7 +292,7 @@ public final class ClusterCommand {
         var terms = new ArchiveTerms(
                 archive == null || archive.equals(ArchiveTerms.NONE) ? archive : ArchiveOptions.locationOf(archive),
                 preference);
-        ForcedQuorumOrders.give(new NodeDirectory(dir), shards, gone == null ? List.of() : gone, map, terms, this::say);
+        ForceRequests.give(new NodeDirectory(dir), shards, gone == null ? List.of() : gone, map, terms, this::say);
     }
 
     @Command(name = "skip-archive", description = {

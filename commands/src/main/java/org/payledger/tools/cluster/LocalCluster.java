@@ -139,7 +139,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public Path witnessDirectory(int node) throws IOException {
-        return directory(node).witness(directory(node).readConfig());
+        return directory(node).freshnessMarker(directory(node).readConfig());
     }
 
     /** The command that runs a node with its own JVM options, and this process's JDK and classes. */

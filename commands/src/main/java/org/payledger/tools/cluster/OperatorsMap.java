@@ -17,7 +17,7 @@ import org.payledger.tools.cli.CommandFailure;
 
 /**
  * The cluster map that is kept beside {@code cluster.json}. A node that was down while the cluster grew looks, to itself, just
- * like one of a cluster that never did. So each command that changes the cluster records the map, and an order to force a quorum
+ * like one of a cluster that never did. So each command that changes the cluster records the map, and a request to force a quorum
  * hands it to the survivor.
  */
 record OperatorsMap(ClusterDirectory directory) {

@@ -8,7 +8,7 @@ import org.payledger.server.auth.Secrets;
 import org.payledger.server.config.NodeDirectory;
 import org.payledger.server.http.Permission;
 
-/** Makes the {@link Rescue} that goes with an order to force shard 0. */
+/** Makes the {@link Rescue} that goes with a request to force shard 0. */
 final class RescueKey {
     private RescueKey() {}
 
@@ -22,7 +22,7 @@ final class RescueKey {
         var key = new ApiKey(Secrets.hash(secret), "rescue", Permission.ADMIN,
                 TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()));
         new Rescue(key, forcedBefore + 1).leaveIn(node::rescue);
-        return "A forced quorum may turn every API key off, root too. This new admin key then works, or else that of another order"
+        return "A forced quorum may turn every API key off, root too. This new admin key then works, or else that of another force request"
                 + " that you give. Keep each, since it cannot be shown again: " + secret
                 + "\nIf you have never revoked root, give that key to `payledger keys enable "
                 + ApiKey.idOf(node.readConfig().apiKeyHash())

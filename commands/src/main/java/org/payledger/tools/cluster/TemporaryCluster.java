@@ -47,8 +47,8 @@ record TemporaryCluster(Path root) {
                 + " Give another directory, or delete " + mark() + " to keep this one");
     }
 
-    /** A witness would otherwise outlive its node in the machine's memory, even if all the processes are killed. */
-    void keepWitnessesInside() throws IOException {
+    /** A freshness marker would otherwise outlive its node in the machine's memory, even if all the processes are killed. */
+    void keepFreshnessMarkersInside() throws IOException {
         var directory = new ClusterDirectory(root);
         for (int node : directory.nodes())
             directory.node(node).editConfig(json -> json.putObject("tuning").put("witness_directory", "witness"));

@@ -91,7 +91,7 @@ public final class UpCommand implements Callable<Integer> {
             LocalCluster.found(root, Objects.requireNonNullElse(nodes, 3), ledger,
                     Objects.requireNonNullElse(port, temporary ? 0 : 7400), tls);
             directory.setCredentials(apiKey, webhookSecret);
-            if (temporary) new TemporaryCluster(root).keepWitnessesInside();
+            if (temporary) new TemporaryCluster(root).keepFreshnessMarkersInside();
         }
         ClusterMap map = Maps.load(directory.model()).current();
         requireSameAs(map, directory);

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses a leader's next change of {@link Standing}. A voter that nobody hears is sent away, and is brought back once it has
- * caught up. None of this is needed for safety, which holds whoever is benched and whenever.
+ * caught up. None of this is needed for safety, which holds whoever is deactivated and whenever.
  */
 final class Attendance {
     private final Raft raft;
@@ -31,7 +31,7 @@ final class Attendance {
         Membership members = raft.log.members();
         if (!leader.mayChangeMembers() || raft.settings.clusterVersion().getAsInt() < Membership.VERSION_OF_STANDING)
             return null;
-        for (int node : members.benched()) {
+        for (int node : members.deactivated()) {
             if (leader.isCaughtUp(node)) return members.moving(node, Standing.ACTIVE);
         }
         for (int node : members.voters()) {
@@ -43,7 +43,7 @@ final class Attendance {
         return null;
     }
 
-    /** One that is benched already loses nothing by being away, and that is when the others gain. */
+    /** One that is deactivated already loses nothing by being away, and that is when the others gain. */
     private boolean isMissing(int node, Membership members) {
         if (!members.isActive(node)) return true;
         long absence = raft.timing.absence();

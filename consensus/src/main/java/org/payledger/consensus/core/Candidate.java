@@ -73,11 +73,11 @@ final class Candidate implements Role {
     private boolean hasSureMajority() {
         Membership members = raft.log.members();
         long sure = granted.entrySet().stream().filter(vote -> vote.getValue().trust() == Trust.SURE
-                && members.voters().contains(vote.getKey()) && !members.benched().contains(vote.getKey())).count();
+                && members.voters().contains(vote.getKey()) && !members.deactivated().contains(vote.getKey())).count();
         return sure > members.voters().size() / 2;
     }
 
-    /** One shows that no quorum has been forced, since an order leaves each voter stopped or unsure. */
+    /** One shows that no quorum has been forced, since a force request leaves each voter stopped or unsure. */
     long sureVoters() {
         return granted.entrySet().stream().filter(
                 vote -> vote.getValue().trust() == Trust.SURE && raft.log.members().voters().contains(vote.getKey()))

@@ -142,7 +142,7 @@ public final class Leader implements Role {
 
     public void changeMembers(Membership next) {
         check(mayChangeMembers(), "one change of members at a time", log.membersIndex(), log.commit());
-        check(next.hasActiveMajority(), "most voters stay active", next.benched().size(), next.voters().size());
+        check(next.hasActiveMajority(), "most voters stay active", next.deactivated().size(), next.voters().size());
         List<Integer> nodes = next.all();
         followers.keySet().retainAll(nodes);
         for (int node : nodes) {

@@ -4,7 +4,7 @@ package org.payledger.consensus.core;
  * Which of a group's histories a replica belongs to. Each forced quorum begins a new one, which overrules those before
  * it. Terms and positions can be compared only within a lineage.
  *
- * @param id rises with the date of the order, and decides between quorums that were forced out of each other's reach
+ * @param id rises with the date of the force request, and decides between quorums that were forced out of each other's reach
  * @param fromIndex the last entry that the latest forced quorum kept
  */
 public record Lineage(int forcedQuorums, long id, long fromIndex) {
@@ -17,7 +17,7 @@ public record Lineage(int forcedQuorums, long id, long fromIndex) {
         return dateMicros << 10 | (nonce & 1023);
     }
 
-    /** The date of its order, by the survivor's clock. */
+    /** The date of its force request, by the survivor's clock. */
     public long dateMicros() {
         return id >> 10;
     }
@@ -27,7 +27,7 @@ public record Lineage(int forcedQuorums, long id, long fromIndex) {
     }
 
     /**
-     * Whether it overrules the other only by having been forced more often, though the other's order is the later. The operator
+     * Whether it overrules the other only by having been forced more often, though the other's force request is the later. The operator
      * has then most likely given it up for the other.
      */
     public boolean disputes(Lineage other) {

@@ -19,16 +19,16 @@ public record Membership(List<Integer> voters, List<Integer> learners,
     /**
      * The voters that are not active.
      *
-     * @param benched includes those that are away
+     * @param deactivated includes those that are away
      */
-    public record Absent(List<Integer> benched, List<Integer> away) {
+    public record Absent(List<Integer> deactivated, List<Integer> away) {
         public Absent {
-            benched = List.copyOf(new TreeSet<>(benched));
+            deactivated = List.copyOf(new TreeSet<>(deactivated));
             away = List.copyOf(new TreeSet<>(away));
         }
     }
 
-    /** The cluster version from which voters may be benched. */
+    /** The cluster version from which voters may be deactivated. */
     static final int VERSION_OF_STANDING = 6;
     public static final Membership NONE = of(List.of());
     private static final Codec<Membership> CODEC = Codec.of(Membership.class);
@@ -36,7 +36,7 @@ public record Membership(List<Integer> voters, List<Integer> learners,
     public Membership {
         voters = List.copyOf(new TreeSet<>(voters));
         learners = List.copyOf(new TreeSet<>(learners));
-        if (absent != null && absent.benched.isEmpty()) absent = null;
+        if (absent != null && absent.deactivated.isEmpty()) absent = null;
     }
 
     public static Membership of(List<Integer> voters) {
@@ -55,9 +55,9 @@ public record Membership(List<Integer> voters, List<Integer> learners,
         return Stream.concat(voters.stream(), learners.stream()).sorted().toList();
     }
 
-    /** The voters that are benched or away. */
-    public List<Integer> benched() {
-        return absent == null ? List.of() : absent.benched;
+    /** The voters that are deactivated or away. */
+    public List<Integer> deactivated() {
+        return absent == null ? List.of() : absent.deactivated;
     }
 
     public List<Integer> away() {
@@ -65,21 +65,21 @@ public record Membership(List<Integer> voters, List<Integer> learners,
     }
 
     public boolean isActive(int node) {
-        return voters.contains(node) && !benched().contains(node);
+        return voters.contains(node) && !deactivated().contains(node);
     }
 
     /** Whether the active voters could be a quorum by themselves. No change may end that. */
     boolean hasActiveMajority() {
-        return voters.size() - benched().size() > voters.size() / 2;
+        return voters.size() - deactivated().size() > voters.size() / 2;
     }
 
-    /** Whether the voters that have been benched leave room for the loss of another. It is true if none has been. */
+    /** Whether the voters that have been deactivated leave room for the loss of another. It is true if none has been. */
     public boolean hasActiveToSpare() {
-        return absent == null || voters.size() - benched().size() - 1 > voters.size() / 2;
+        return absent == null || voters.size() - deactivated().size() - 1 > voters.size() / 2;
     }
 
     Standing standingOf(int voter) {
-        return away().contains(voter) ? Standing.AWAY : benched().contains(voter) ? Standing.BENCHED : Standing.ACTIVE;
+        return away().contains(voter) ? Standing.AWAY : deactivated().contains(voter) ? Standing.DEACTIVATED : Standing.ACTIVE;
     }
 
     /** One step of a voter towards a standing. */
@@ -87,7 +87,7 @@ public record Membership(List<Integer> voters, List<Integer> learners,
         Standing present = standingOf(voter);
         if (!voters.contains(voter) || present == goal) return this;
         return new Membership(voters, learners,
-                absentWith(voter, present == Standing.BENCHED ? goal : Standing.BENCHED));
+                absentWith(voter, present == Standing.DEACTIVATED ? goal : Standing.DEACTIVATED));
     }
 
     /** One step towards making a node a voter. It is a learner first. */
@@ -106,7 +106,7 @@ public record Membership(List<Integer> voters, List<Integer> learners,
     }
 
     private Absent absentWith(int node, Standing standing) {
-        return new Absent(standing == Standing.ACTIVE ? except(benched(), node) : and(benched(), node),
+        return new Absent(standing == Standing.ACTIVE ? except(deactivated(), node) : and(deactivated(), node),
                 standing == Standing.AWAY ? and(away(), node) : except(away(), node));
     }
 

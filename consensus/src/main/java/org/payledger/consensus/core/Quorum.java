@@ -33,7 +33,7 @@ final class Quorum {
             if (trust == null) continue;
             answered++;
             if (trust != Trust.DAMAGED) undamaged++;
-            if (members.benched().contains(voter)) continue;
+            if (members.deactivated().contains(voter)) continue;
             active++;
             if (trust == Trust.SURE) sure++;
         }
@@ -51,7 +51,7 @@ final class Quorum {
     static boolean isSpread(Membership members, IntPredicate holds) {
         int holders = 0;
         for (int voter : members.voters()) {
-            if (!members.benched().contains(voter) && holds.test(voter)) holders++;
+            if (!members.deactivated().contains(voter) && holds.test(voter)) holders++;
         }
         return holders > members.voters().size() / 2 + 1;
     }

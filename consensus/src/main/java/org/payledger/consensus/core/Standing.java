@@ -7,7 +7,7 @@ package org.payledger.consensus.core;
 public enum Standing {
     ACTIVE,
     /** It counts only in the quorum of all voters. It is still sent the log, votes and may stand. */
-    BENCHED,
-    /** It is benched, and in its place one voter of a majority need not be sure. */
+    DEACTIVATED,
+    /** It is deactivated, and in its place one voter of a majority need not be sure. */
     AWAY
 }

@@ -6,7 +6,7 @@ import java.util.function.IntUnaryOperator;
  * How long a replica waits for each thing, in nanoseconds.
  *
  * @param timeout how long a follower bears its leader's silence
- * @param absence how long a leader bears a voter's silence before it benches that voter
+ * @param absence how long a leader bears a voter's silence before it deactivates that voter
  * @param betterHeirs given a leader, how many voters should succeed it rather than this one
  */
 public record Timing(long timeout, long absence, IntUnaryOperator betterHeirs) {

@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
  * serves a replica for the whole life of a process, and its files carry it over to the next. Only {@link #generation} and {@link #revoke} do not block.
  */
 public final class DiskFreshnessMarker {
-    /** What a witness says of a log. */
+    /** What a freshness marker says of a log. */
     public enum Finding {
         /** The log has kept every promise. */
         CURRENT,
@@ -25,7 +25,7 @@ public final class DiskFreshnessMarker {
         NOTHING
     }
 
-    /** A machine that has been away for longer may have been put back, together with its witness. */
+    /** A machine that has been away for longer may have been put back, together with its freshness marker. */
     public static final long MAX_AGE_MICROS = TimeUnit.SECONDS.toMicros(5);
 
     private record Note(long logId, long serial, int generation) {}
@@ -65,7 +65,7 @@ public final class DiskFreshnessMarker {
         if (note == null || (note.logId ^ log.id()) >>> Integer.SIZE != 0) return Finding.NOTHING;
         if (note.serial > log.serial()) return Finding.OLD;
         if (note.logId != log.id()) return Finding.NOTHING;
-        // The witness is raised after the fsync, so it may be one write behind.
+        // The freshness marker is raised after the fsync, so it may be one write behind.
         return note.generation == generation() && note.serial + 1 >= log.serial() ? Finding.CURRENT : Finding.NOTHING;
     }
 
@@ -88,14 +88,14 @@ public final class DiskFreshnessMarker {
             file.write(ByteBuffer.allocate(BYTES).putLong(boot).putLong(note.logId).putLong(note.serial)
                     .putLong(nowMicros).flip());
         } catch (IOException e) {
-            LOG.warn("Cannot keep the witness {} ({}). After a restart this replica will wait as after a reboot", file,
+            LOG.warn("Cannot keep the freshness marker {} ({}). After a restart this replica will wait as after a reboot", file,
                     e.toString());
             unusable = true;
             deleteFile();
         }
     }
 
-    /** An unsure replica has no witness, since that would go stale and later vouch for a copy taken now. */
+    /** An unsure replica has no freshness marker, since that would go stale and later vouch for a copy taken now. */
     public synchronized void erase() {
         note = null;
         deleteFile();

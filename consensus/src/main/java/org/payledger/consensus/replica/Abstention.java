@@ -12,12 +12,12 @@ import org.payledger.consensus.core.Raft;
 /**
  * Keeps a replica out of every majority while its {@link Arbiter} knows that its lineage has been replaced, so that it helps no peer
  * which cannot know that. A replica that has been away abstains until the arbiter has tried to read its record again. One that
- * is stopped while its group serves disputes the claim.
+ * is stopped while its group serves disputes the fence.
  */
 final class Abstention {
     /** An ordinary election is over long before this, and no other history can begin to serve within it. */
     private static final long ABSENCE_NANOS = TimeUnit.SECONDS.toNanos(4);
-    /** Longer than a node goes between two readings of the claims, and shorter than the silence that a claimant waits for. */
+    /** Longer than a node goes between two readings of the fences, and shorter than the silence that a fence's writer waits for. */
     private static final long SERVING_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private final Site site;
@@ -25,7 +25,7 @@ final class Abstention {
     private final Arbiter.History history;
     private final Executor run;
     private @Nullable String objection;
-    /** The witness's when the replica last had a leader, or came back. Another one may mean that the machine was paused. */
+    /** The freshness marker's when the replica last had a leader, or came back. Another one may mean that the machine was paused. */
     private int generation = -1;
     private long ledAt;
     private boolean reading;
@@ -50,10 +50,10 @@ final class Abstention {
 
     void tend(long now) {
         if (raft.leader() != Raft.NOBODY) {
-            generation = site.witness().generation();
+            generation = site.freshnessMarker().generation();
             ledAt = now;
             wantsEnd = false;
-        } else if (generation != site.witness().generation()) {
+        } else if (generation != site.freshnessMarker().generation()) {
             comeBack();
         }
         decide();
@@ -62,7 +62,7 @@ final class Abstention {
     /** Call it before the protocol sees the message. */
     void hear(int from, Message message, long now) {
         if (raft.leader() != Raft.NOBODY) return;
-        if (generation != site.witness().generation() || (now - ledAt > ABSENCE_NANOS && !raft.hears(from))) comeBack();
+        if (generation != site.freshnessMarker().generation() || (now - ledAt > ABSENCE_NANOS && !raft.hears(from))) comeBack();
         if (wantsEnd && !reading && message instanceof Message.VoteRequest) {
             wantsEnd = false;
             await(site.roster().arbiter().endOf(site.group(), history),
@@ -80,7 +80,7 @@ final class Abstention {
 
     private void comeBack() {
         if (reading) return;
-        generation = site.witness().generation();
+        generation = site.freshnessMarker().generation();
         wantsEnd = true;
         await(site.roster().arbiter().refresh(), _ -> {});
     }

@@ -12,7 +12,7 @@ import org.payledger.storage.files.Disk;
 enum Bar {
     /** Its arbiter has to agree first. */
     SUSPENDED,
-    /** Its state is from a copy outside the group. Whatever followed that copy is lost, and only an order mends such a loss. */
+    /** Its state is from a copy outside the group. Whatever followed that copy is lost, and only a force request mends such a loss. */
     ADOPTED;
 
     static Set<Bar> in(ReplicaDirectory directory) {

@@ -16,7 +16,7 @@ import org.payledger.storage.files.UnreadableFile;
 final class Halt extends RuntimeException {
     /** What becomes of a replica's files. */
     enum Remedy {
-        /** Nothing is wrong: it has a checkpoint to load or an order to obey, or was overruled or closed. */
+        /** Nothing is wrong: it has a checkpoint to load or a force request to obey, or was overruled or closed. */
         RESTART,
         /** They are sound: open them again after a pause. */
         REOPEN,

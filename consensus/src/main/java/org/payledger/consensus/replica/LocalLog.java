@@ -36,7 +36,7 @@ final class LocalLog implements AppliedLog {
     private final Supplier<@Nullable Run<?>> runs;
     private final Supplier<Lineage> lineage;
     private final Repair repair;
-    private final ForcedQuorum order;
+    private final ForcedQuorum forceRequest;
     private final Consumer<Plan> reopen;
     private final Runnable doubtIfHalted;
     private @Nullable CompletableFuture<Boolean> adoption;
@@ -45,7 +45,7 @@ final class LocalLog implements AppliedLog {
 
     /** @param reopen ends the present run, if there is one, and opens the files by a plan */
     LocalLog(Loop loop, StateMachine<?> machine, Supplier<@Nullable Run<?>> runs, Supplier<Lineage> lineage,
-            Repair repair, ForcedQuorum order,
+            Repair repair, ForcedQuorum forceRequest,
             Consumer<Plan> reopen, Runnable doubtIfHalted) {
         this.doubtIfHalted = doubtIfHalted;
         this.loop = loop;
@@ -53,7 +53,7 @@ final class LocalLog implements AppliedLog {
         this.runs = runs;
         this.lineage = lineage;
         this.repair = repair;
-        this.order = order;
+        this.forceRequest = forceRequest;
         this.reopen = reopen;
     }
 
@@ -162,7 +162,7 @@ final class LocalLog implements AppliedLog {
     @Override
     public CompletableFuture<Optional<LogMark>> endIfForced() {
         return CompletableFuture.supplyAsync(() -> Optional.ofNullable(runs.get())
-                .filter(run -> run.lineage.forcedQuorums() > 0 && !order.lacksOwnForcing(run))
+                .filter(run -> run.lineage.forcedQuorums() > 0 && !forceRequest.lacksOwnForcing(run))
                 .map(run -> run.reader.end()), loop);
     }
 
@@ -200,7 +200,7 @@ final class LocalLog implements AppliedLog {
 
     /** Has the files opened for a mending that waits. A replica that neither runs nor awaits a rebuild is about to open them. */
     void tend() {
-        if (mending != null && !order.isDecided() && (runs.get() != null || repair.awaitsRebuild()))
+        if (mending != null && !forceRequest.isDecided() && (runs.get() != null || repair.awaitsRebuild()))
             reopen.accept(new Plan.AsTheyAre());
     }
 
@@ -251,7 +251,7 @@ final class LocalLog implements AppliedLog {
         if (run.raft.leader() != Raft.NOBODY) return Relation.LED;
         if (theirs.disputes(run.lineage) || run.lineage.disputes(theirs)) return Relation.DIFFERS;
         if (run.lineage.overrules(theirs)) return Relation.OVERRULES;
-        if (theirs.overrules(run.lineage) && order.isPledged()) return Relation.PLEDGED;
+        if (theirs.overrules(run.lineage) && forceRequest.isPledged()) return Relation.PLEDGED;
         if (theirs.overrules(run.lineage) || mark.index() > log.last().index()) return Relation.LACKS;
         if (holds(log, mark.index(), mark.hash())) return Relation.HOLDS;
         return mark.index() > log.commit() ? Relation.LACKS : Relation.DIFFERS;
@@ -265,7 +265,7 @@ final class LocalLog implements AppliedLog {
     private @Nullable Plan makingWayFor(LogMark mark) {
         Lineage theirs = LogReader.lineageOf(mark);
         Run<?> run = runs.get();
-        if (adoption != null || order.isDecided()) return null;
+        if (adoption != null || forceRequest.isDecided()) return null;
         if (run == null) return repair.hasNoFiles() ? new Plan.Join(theirs) : null;
         if (run.raft.leader() != Raft.NOBODY || run.lineage.overrules(theirs) || theirs.disputes(run.lineage))
             return null;

@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.AppliedLog;
-import org.payledger.consensus.ForceOrder;
+import org.payledger.consensus.ForceRequest;
 import org.payledger.consensus.Origin;
 import org.payledger.consensus.Replica;
 import org.payledger.consensus.ReplicaFigures;
@@ -41,7 +41,7 @@ final class LocalReplica<A> implements Replica<A> {
 
     private final Loop loop;
     private final StateMachine<A> machine;
-    private final ForcedQuorum order;
+    private final ForcedQuorum forceRequest;
     private final Repair repair;
     private final Rescue rescue;
     private final StatusBoard board;
@@ -65,7 +65,7 @@ final class LocalReplica<A> implements Replica<A> {
     private volatile boolean closed;
     private boolean choresRunning;
     private long choresAt;
-    /** When it last found no order waiting. */
+    /** When it last found no force request waiting. */
     private long lookedAtMicros;
     private long pauseNanos;
     private long haltedAt;
@@ -76,13 +76,13 @@ final class LocalReplica<A> implements Replica<A> {
         loop = site.loop();
         origin = Origin.own(site.self());
         clock = new ReplicaClock(loop, site.timing(), this::doubtMachine);
-        order = new ForcedQuorum(site, clock);
+        forceRequest = new ForcedQuorum(site, clock);
         repair = new Repair(site, clock, this::open);
-        appliedLog = new LocalLog(loop, machine, this::run, this::lineage, repair, order, this::reopen,
+        appliedLog = new LocalLog(loop, machine, this::run, this::lineage, repair, forceRequest, this::reopen,
                 this::doubtIfHalted);
-        board = new StatusBoard(site.group(), machine, repair.damage, order);
+        board = new StatusBoard(site.group(), machine, repair.damage, forceRequest);
         rescue = new Rescue(site, machine, repair, appliedLog::mend);
-        peers = new PeerMessages(this, order, repair, rescue);
+        peers = new PeerMessages(this, forceRequest, repair, rescue);
         jobs = new Jobs(loop, this::halted);
     }
 
@@ -334,17 +334,17 @@ final class LocalReplica<A> implements Replica<A> {
         }, opened -> {
             if (chosen instanceof Plan.Mend) repair.forgetDamage();
             long now = clock.advance();
-            boolean sure = opened.sure() && opening.generation() == site.witness().generation();
+            boolean sure = opened.sure() && opening.generation() == site.freshnessMarker().generation();
             Run<A> begun = new Run<>(site, started, clock, opened, sure, machine, repair.damage, board::show);
             if (chosen instanceof Plan.Retry) begun.stallAtDamage();
             run = begun;
             lineage = begun.lineage;
             origin = opened.origin();
             lookedAtMicros = clock.wallMicros();
-            order.reopened(opened.hadOrders());
+            forceRequest.reopened(opened.hadForceRequests());
             begun.lookout.recall(opened.bars(), begun.raft);
-            if (chosen instanceof Plan.Begin(ForceOrder given))
-                order.order(given, begun.raft.log().last(), clock.wallMicros() - opening.nowMicros(), now);
+            if (chosen instanceof Plan.Begin(ForceRequest given))
+                forceRequest.requestForce(given, begun.raft.log().last(), clock.wallMicros() - opening.nowMicros(), now);
             tendRun(begun, now);
             appliedLog.opened(null);
         });
@@ -355,7 +355,7 @@ final class LocalReplica<A> implements Replica<A> {
         run = null;
         this.halt = halt;
         if (ended == null) appliedLog.opened(halt.reason());
-        if (!order.isDecided() || halt.remedy != Remedy.RESTART) order.decline(halt.reason());
+        if (!forceRequest.isDecided() || halt.remedy != Remedy.RESTART) forceRequest.decline(halt.reason());
         if (halt.remedy == Remedy.RESTART) {
             board.show(Phase.CATCHING_UP, null);
         } else if (ended != null || (halt.remedy != Remedy.REBUILD && halt.remedy != Remedy.FILL)) {
@@ -425,65 +425,65 @@ final class LocalReplica<A> implements Replica<A> {
     }
 
     private void tendRun(Run<A> running, long now) {
-        Plan.Force forcing = order.tend(running, now);
+        Plan.Force forcing = forceRequest.tend(running, now);
         if (forcing != null) {
             boolean resumes = !running.isStalled() && !repair.damage.isSuspected() && machine.mayResume();
-            restart(resumes ? forcing.resumingAt(running.applied()) : forcing, "an operator has given an order");
+            restart(resumes ? forcing.resumingAt(running.applied()) : forcing, "an operator has given a force request");
         } else {
             repair.tend(running, jobs, now);
             running.tick();
         }
     }
 
-    /** Keeps the witness young, and looks for what an operator may have left or taken away. */
+    /** Keeps the freshness marker young, and looks for what an operator may have left or taken away. */
     private void doChores(long now) {
-        record Found(Optional<ForceOrder> order, Optional<Path> setAside) {}
+        record Found(Optional<ForceRequest> forceRequest, Optional<Path> setAside) {}
         choresRunning = true;
         choresAt = now + CHORE_NANOS;
         long wallMicros = clock.wallMicros();
         Run<A> running = run;
         boolean listens = running != null || repair.hasNoFiles();
-        String news = order.takeNews();
+        String news = forceRequest.takeNews();
         loop.offload(Loop.Workers.URGENT, () -> {
-            if (!closed) site.witness().refresh(wallMicros);
+            if (!closed) site.freshnessMarker().refresh(wallMicros);
             ReplicaDirectory directory = site.directory();
-            Optional<ForceOrder> given = listens ? directory.orders().take() : Optional.empty();
-            if (news != null && given.isEmpty()) directory.orders().answer(news);
+            Optional<ForceRequest> given = listens ? directory.forceRequests().take() : Optional.empty();
+            if (news != null && given.isEmpty()) directory.forceRequests().answer(news);
             return new Found(given, directory.setAsideWithLoss());
         }).whenComplete((found, _) -> {
             choresRunning = false;
             if (found == null) return;
             board.noteSetAside(found.setAside.orElse(null));
             long then = clock.advance();
-            found.order.ifPresent(given -> take(given, running, then));
+            found.forceRequest.ifPresent(given -> take(given, running, then));
             lookedAtMicros = wallMicros;
         });
     }
 
-    /** A replica with no files first needs an empty log, from which to put its claim to its peers. */
-    private void take(ForceOrder given, @Nullable Run<A> finder, long now) {
+    /** A replica with no files first needs an empty log, from which to put its proposal to its peers. */
+    private void take(ForceRequest given, @Nullable Run<A> finder, long now) {
         long ageMicros = clock.wallMicros() - lookedAtMicros;
         if (run != null && run == finder) {
-            order.order(given, run.raft.log().last(), ageMicros, now);
-            if (!run.isStalled()) jobs.guard(machine::expectOrder);
+            forceRequest.requestForce(given, run.raft.log().last(), ageMicros, now);
+            if (!run.isStalled()) jobs.guard(machine::expectForceRequest);
         } else if (finder == null && repair.hasNoFiles() && given.unused()
                 && ageMicros <= DiskFreshnessMarker.MAX_AGE_MICROS) {
             open(new Plan.Begin(given));
         } else {
-            order.miss();
+            forceRequest.miss();
         }
     }
 
     /** A halted replica cannot be suspended, and its disk may take no mark. Unsure, it has its arbiter asked all the same. */
     private void doubtIfHalted() {
-        if (halt != null && halt.remedy != Remedy.RESTART) site.witness().revoke();
+        if (halt != null && halt.remedy != Remedy.RESTART) site.freshnessMarker().revoke();
     }
 
     private void doubtMachine() {
         LOG.warn("The clock has leapt ahead, so group {} takes this machine to have been paused or restored",
                 site.group());
-        site.witness().revoke();
-        if (!order.isDecided()) order.decline("its machine has been paused or restored");
+        site.freshnessMarker().revoke();
+        if (!forceRequest.isDecided()) forceRequest.decline("its machine has been paused or restored");
         if (run != null) run.raft.doubt();
     }
 
@@ -496,8 +496,8 @@ final class LocalReplica<A> implements Replica<A> {
 
     private Jobs.Chore lastStamp(long wallMicros) {
         return () -> {
-            site.witness().refresh(wallMicros);
-            site.witness().close();
+            site.freshnessMarker().refresh(wallMicros);
+            site.freshnessMarker().close();
         };
     }
 

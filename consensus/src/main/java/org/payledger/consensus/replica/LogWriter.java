@@ -40,14 +40,14 @@ final class LogWriter {
 
     void write(Ready.Write write, long now, long wallMicros, Runnable then) {
         boolean sure = raft.trust() == Trust.SURE;
-        int generation = site.witness().generation();
+        int generation = site.freshnessMarker().generation();
         long begunNanos = site.loop().nanoTime();
         startedAt = now;
         sealed = write.entries().isEmpty() && write.state().equals(log.state());
         writtenCommit = write.commit();
         jobs.perform(Loop.Workers.URGENT, () -> {
             log.write(write.state(), write.commit(), write.entries());
-            if (sure) site.witness().vouch(log, generation, wallMicros);
+            if (sure) site.freshnessMarker().vouch(log, generation, wallMicros);
         }, () -> {
             endedAt = startedAt;
             startedAt = IDLE;
@@ -73,7 +73,7 @@ final class LogWriter {
 
     /**
      * Whether the log has gone quiet and needs one more write. That records the commit index, and lets damage to the
-     * last entries be told from a torn write even without a witness.
+     * last entries be told from a torn write even without a freshness marker.
      */
     boolean needsSeal(long now) {
         return startedAt == IDLE && (!sealed || writtenCommit < raft.log().commit())

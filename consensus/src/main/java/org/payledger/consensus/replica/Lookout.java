@@ -15,7 +15,7 @@ import org.payledger.consensus.core.Raft;
 import org.payledger.runtime.Loop;
 
 /**
- * Asks every node for its lineage before an election in which no voter is sure. Nodes that an order took for gone
+ * Asks every node for its lineage before an election in which no voter is sure. Nodes that a force request took for gone
  * come back unsure, so that is their only way to serve beside the survivor. A node that does not answer is passed over, or
  * one dead node would keep the cluster down after a loss of power. The {@link Arbiter} is asked too, and is never passed over. It alone is asked if some voter is sure, but too few to vouch for the log.
  */
@@ -23,7 +23,7 @@ final class Lookout {
     /** The nodes that were added while this one was away call it twice a second, and it cannot ask them until then. */
     private static final long INTRODUCTION_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    private static final String ADOPTED = "it holds the archive's copy, which serves only by an order. Run"
+    private static final String ADOPTED = "it holds the archive's copy, which serves only by a force request. Run"
             + " `payledger cluster force-quorum` again, or bring the lost nodes back";
 
     private final Site site;
@@ -47,9 +47,9 @@ final class Lookout {
         return new Arbiter.History(lineage.forcedQuorums(), lineage.id());
     }
 
-    /** Whether a lineage was forced where claims decide, and has none. Only an operator can then rank it. */
-    static boolean isUnclaimed(Site site, Lineage lineage) {
-        return lineage.forcedQuorums() > 0 && claimOf(site, lineage) == Arbiter.Claim.UNSEEN;
+    /** Whether a lineage was forced where fences decide, and has none. Only an operator can then rank it. */
+    static boolean isUnfenced(Site site, Lineage lineage) {
+        return lineage.forcedQuorums() > 0 && fenceStatusOf(site, lineage) == Arbiter.FenceStatus.UNSEEN;
     }
 
     /** What the arbiter held against the election when it was last asked. */
@@ -81,7 +81,7 @@ final class Lookout {
         if (asking || !raft.awaitsLookout() || (now < askAt && (!isBrief || objection != null))) return;
         asking = true;
         askAt = now + site.timing().solitude() / 2;
-        int generation = site.witness().generation();
+        int generation = site.freshnessMarker().generation();
         List<Integer> asked = isBrief ? List.of() : audience(run);
         Map<Integer, Lineage> found = new TreeMap<>();
         CompletableFuture<?> answers = CompletableFuture.allOf(asked.stream()
@@ -96,7 +96,7 @@ final class Lookout {
                     if (objection != null) askAt = now + site.timing().solitude();
                     found.values().removeIf(theirs -> !isRival(theirs, run.lineage));
                     rivals = List.copyOf(found.keySet());
-                    if (objection != null || generation != site.witness().generation()) return;
+                    if (objection != null || generation != site.freshnessMarker().generation()) return;
                     if (isBrief) raft.glanced();
                     else if (rivals.isEmpty() && asked.containsAll(audience(run))) raft.allowUnsureVotes();
                 }), site.loop());
@@ -115,16 +115,16 @@ final class Lookout {
 
     /** Only a group that is meant to have several voters can have been forced without them. */
     private List<Integer> audience(Run<?> run) {
-        return site.roster().replicas() == 1 ? List.of() : Claims.audience(site, run);
+        return site.roster().replicas() == 1 ? List.of() : ForceProposals.audience(site, run);
     }
 
     private boolean isRival(Lineage theirs, Lineage own) {
-        if (claimOf(site, theirs) == Arbiter.Claim.SUPERSEDED && claimOf(site, own) == Arbiter.Claim.LATEST)
+        if (fenceStatusOf(site, theirs) == Arbiter.FenceStatus.SUPERSEDED && fenceStatusOf(site, own) == Arbiter.FenceStatus.LATEST)
             return false;
-        return theirs.overrules(own) || own.disputes(theirs) || (own.overrules(theirs) && isUnclaimed(site, theirs));
+        return theirs.overrules(own) || own.disputes(theirs) || (own.overrules(theirs) && isUnfenced(site, theirs));
     }
 
-    private static Arbiter.Claim claimOf(Site site, Lineage lineage) {
-        return site.roster().arbiter().claimOf(site.group(), lineage.id());
+    private static Arbiter.FenceStatus fenceStatusOf(Site site, Lineage lineage) {
+        return site.roster().arbiter().fenceStatusOf(site.group(), lineage.id());
     }
 }

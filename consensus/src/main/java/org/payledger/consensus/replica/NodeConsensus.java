@@ -28,7 +28,7 @@ public final class NodeConsensus implements Consensus {
     private final Roster roster;
     private final SharedRoom room;
     private final Map<Integer, LocalReplica<?>> replicas = new ConcurrentHashMap<>();
-    private final Map<Integer, DiskFreshnessMarker> witnesses = new ConcurrentHashMap<>();
+    private final Map<Integer, DiskFreshnessMarker> freshnessMarkers = new ConcurrentHashMap<>();
 
     public NodeConsensus(ConsensusOptions options, Network network, Loops loops, Roster roster) {
         this.roster = roster;
@@ -54,7 +54,7 @@ public final class NodeConsensus implements Consensus {
                 site.directory().found(site.self(), members, null, logId);
                 if (!firstTime) return;
                 try (ReplicaFiles files = ReplicaFiles.open(site)) {
-                    site.witness().vouch(files.log(), site.witness().generation(), nowMicros);
+                    site.freshnessMarker().vouch(files.log(), site.freshnessMarker().generation(), nowMicros);
                 }
             }));
         });
@@ -91,9 +91,9 @@ public final class NodeConsensus implements Consensus {
     }
 
     private Site site(int group, Supplier<? extends Collection<Integer>> peers) {
-        DiskFreshnessMarker witness = witnesses.computeIfAbsent(group,
+        DiskFreshnessMarker freshnessMarker = freshnessMarkers.computeIfAbsent(group,
                 _ -> new DiskFreshnessMarker(options.witnessDirectory().resolve("group-" + group), options.bootId()));
-        return new Site(group, options, network, loops.ofShard(group), loops.all().size(), witness, peers, roster,
+        return new Site(group, options, network, loops.ofShard(group), loops.all().size(), freshnessMarker, peers, roster,
                 room);
     }
 
@@ -127,8 +127,8 @@ public final class NodeConsensus implements Consensus {
     private CompletableFuture<byte[]> answer(int from, int group, Request request) {
         LocalReplica<?> replica = replicas.get(group);
         if (replica != null) return replica.peers.answer(from, request);
-        return request instanceof Request.Claim claim
-                ? Claims.hear(site(group, List::of), from, claim, () -> replicas.get(group))
+        return request instanceof Request.ForceProposal proposal
+                ? ForceProposals.hear(site(group, List::of), from, proposal, () -> replicas.get(group))
                 : Jobs.refusal("this node has no replica of group " + group);
     }
 }

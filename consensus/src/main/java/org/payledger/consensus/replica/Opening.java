@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
-import org.payledger.consensus.ForceOrder;
+import org.payledger.consensus.ForceRequest;
 import org.payledger.consensus.LogMark;
 import org.payledger.consensus.Origin;
 import org.payledger.consensus.StateMachine;
@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * Takes a replica from its disk to the start of a run. It is made on the loop, and does its work on a worker.
  *
  * @param nonce names whatever it creates
- * @param generation of the witness
+ * @param generation of the freshness marker
  */
 record Opening(Site site, long nonce, int generation, long nowMicros, long startedAtMicros) {
     /** What has to happen to the files first. */
@@ -43,8 +43,8 @@ record Opening(Site site, long nonce, int generation, long nowMicros, long start
             }
         }
 
-        /** The replica has no files, and an order to begin its group from nothing. */
-        record Begin(ForceOrder order) implements Plan {}
+        /** The replica has no files, and a force request to begin its group from nothing. */
+        record Begin(ForceRequest forceRequest) implements Plan {}
 
         record Renew(Lineage lineage) implements Plan {}
 
@@ -68,7 +68,7 @@ record Opening(Site site, long nonce, int generation, long nowMicros, long start
     }
 
     /** Files whose checkpoint the state machine has loaded, and whose log it has applied up to an index. */
-    record Opened(ReplicaFiles files, long applied, boolean sure, Origin origin, boolean hadOrders, Set<Bar> bars) {}
+    record Opened(ReplicaFiles files, long applied, boolean sure, Origin origin, boolean hadForceRequests, Set<Bar> bars) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(Opening.class);
 
@@ -76,7 +76,7 @@ record Opening(Site site, long nonce, int generation, long nowMicros, long start
         clock.advance();
         Loop loop = site.loop();
         long uptimeMicros = (loop.nanoTime() - site.options().startedAtNanos()) / 1000;
-        return new Opening(site, loop.random().nextLong(), site.witness().generation(), clock.wallMicros(),
+        return new Opening(site, loop.random().nextLong(), site.freshnessMarker().generation(), clock.wallMicros(),
                 clock.wallMicros() - uptimeMicros);
     }
 
@@ -107,8 +107,8 @@ record Opening(Site site, long nonce, int generation, long nowMicros, long start
 
     Opened open(Plan plan, StateMachine<?> machine) throws IOException {
         ReplicaDirectory directory = site.directory();
-        // The plan may take an unread order away with the other files.
-        boolean ordered = directory.orders().isGiven();
+        // The plan may take an unread force request away with the other files.
+        boolean requested = directory.forceRequests().isGiven();
         prepare(plan);
         if (plan instanceof Plan.Mend(LogMark mark, Path state, OptionalInt origin)) {
             ReplicaFiles.requireEntry(site, mark, origin.isPresent());
@@ -125,15 +125,15 @@ record Opening(Site site, long nonce, int generation, long nowMicros, long start
 
             OptionalLong applied = OptionalLong.empty();
             if (plan instanceof Plan.Force(long lineageId, Position lastKept, List<byte[]> entries, OptionalLong at)) {
-                LOG.warn("Group {} goes on with this node alone, by an operator's order. Anything after {} is lost",
+                LOG.warn("Group {} goes on with this node alone, by an operator's force request. Anything after {} is lost",
                         site.group(), lastKept);
                 directory.setAside(files.log().read(lastKept.index() + 1, files.last().index()));
                 files.forceQuorum(lineageId, lastKept, entries);
-                directory.orders().forgetIds();
+                directory.forceRequests().forgetIds();
                 for (Bar bar : Bar.values())
                     bar.set(directory, false);
-                // The order has made this log the whole truth.
-                site.witness().vouch(files.log(), generation, nowMicros);
+                // The force request has made this log the whole truth.
+                site.freshnessMarker().vouch(files.log(), generation, nowMicros);
                 sure = true;
                 directory.note(files.log().state().lineage());
                 applied = at.stream().filter(index -> index >= checkpoint.index() && index <= files.commit()).findAny();
@@ -141,13 +141,13 @@ record Opening(Site site, long nonce, int generation, long nowMicros, long start
             if (applied.isPresent()) machine.resume(applied.getAsLong());
             else
                 restore(machine, checkpoint, plan instanceof Plan.Retry);
-            if (directory.orders().drop() || ordered) {
+            if (directory.forceRequests().drop() || requested) {
                 // Its peers may have gone on since then, and be down now.
-                LOG.error("Group {} declines to force a quorum: the order was given before it started", site.group());
-                directory.orders().answer(ForceOrder.VOID);
+                LOG.error("Group {} declines to force a quorum: the force request was given before it started", site.group());
+                directory.forceRequests().answer(ForceRequest.VOID);
             }
             return new Opened(files, applied.orElse(checkpoint.index()), sure, directory.origin().read(site.self()),
-                    directory.orders().hasIds(),
+                    directory.forceRequests().hasIds(),
                     Bar.in(directory));
         } catch (IOException | RuntimeException e) {
             files.close();

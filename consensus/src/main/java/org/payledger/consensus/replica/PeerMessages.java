@@ -11,13 +11,13 @@ import org.payledger.consensus.replica.Opening.Plan;
 final class PeerMessages {
     private final LocalReplica<?> replica;
     private final Site site;
-    private final ForcedQuorum order;
+    private final ForcedQuorum forceRequest;
     private final Repair repair;
     private final Rescue rescue;
 
-    PeerMessages(LocalReplica<?> replica, ForcedQuorum order, Repair repair, Rescue rescue) {
+    PeerMessages(LocalReplica<?> replica, ForcedQuorum forceRequest, Repair repair, Rescue rescue) {
         this.replica = replica;
-        this.order = order;
+        this.forceRequest = forceRequest;
         this.repair = repair;
         this.rescue = rescue;
         site = replica.site;
@@ -34,7 +34,7 @@ final class PeerMessages {
             if (packet.lineage().equals(lineage)) rescue.receive(from, lineage, message);
             repair.receive(from, lineage, packet.lineage(), message);
         } else if (packet.lineage().overrules(lineage)) {
-            if ((running.holdsUnclaimedHistory() || order.isPledged()) && !packet.showsLeader()) return;
+            if ((running.holdsUnfencedHistory() || forceRequest.isPledged()) && !packet.showsLeader()) return;
             replica.restart(Plan.overruled(lineage, running.raft.log(), packet.lineage()),
                     "a forced quorum has overruled it");
         } else if (lineage.overrules(packet.lineage())) {
@@ -53,7 +53,7 @@ final class PeerMessages {
         Lineage lineage = replica.lineage();
         Run<?> run = replica.run();
         return switch (request) {
-            case Request.Claim claim -> Claims.hear(site, from, claim, () -> replica);
+            case Request.ForceProposal proposal -> ForceProposals.hear(site, from, proposal, () -> replica);
             case Request.Excuse(boolean running, Lineage theirs) -> {
                 Leadership leadership = run == null || (theirs != null && theirs.overrules(lineage))
                         ? null
@@ -66,7 +66,7 @@ final class PeerMessages {
                     ? Jobs.refusal(LocalReplica.NOT_RUNNING)
                     : CompletableFuture.completedFuture(Wire.LINEAGES.encode(lineage));
             case Request.Release _ -> {
-                order.releasedBy(from);
+                forceRequest.releasedBy(from);
                 yield answer(Request.Answer.AGREED);
             }
             case Request.Whence _ -> CompletableFuture.completedFuture(OriginFile.CODEC.encode(replica.origin()));
@@ -81,18 +81,18 @@ final class PeerMessages {
     }
 
     /** Says whether a peer may go on alone, as far as this replica's own files go. */
-    Verdict judge(int from, Request.Claim claim, Claims.Found found) {
+    Verdict judge(int from, Request.ForceProposal proposal, ForceProposals.Found found) {
         Run<?> run = replica.run();
-        if (run != null && claim.purpose() != Request.Purpose.INQUIRE && !order.isDecided() && !found.leftovers()
-                && joinIfStray(run, claim.lineage(), claim.lineage().forcedQuorums() > 0))
+        if (run != null && proposal.purpose() != Request.Purpose.INQUIRE && !forceRequest.isDecided() && !found.leftovers()
+                && joinIfStray(run, proposal.lineage(), proposal.lineage().forcedQuorums() > 0))
             return Verdict.of(site, Request.Answer.NOT_YET);
         Halt why = replica.halt();
-        if (run != null || order.isDecided() || (why != null && why.remedy == Remedy.FILL && !found.log())) {
-            return order.judge(from, claim, run, found.leftovers());
+        if (run != null || forceRequest.isDecided() || (why != null && why.remedy == Remedy.FILL && !found.log())) {
+            return forceRequest.judge(from, proposal, run, found.leftovers());
         }
         return why == null || why.remedy == Remedy.RESTART
                 ? Verdict.of(site, Request.Answer.NOT_YET)
-                : Claims.unreadable(site, why.reason());
+                : ForceProposals.unreadable(site, why.reason());
     }
 
     /**

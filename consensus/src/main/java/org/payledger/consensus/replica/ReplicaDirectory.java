@@ -14,7 +14,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.payledger.consensus.ForceOrder;
+import org.payledger.consensus.ForceRequest;
 import org.payledger.consensus.SetAside;
 import org.payledger.consensus.checkpoint.Checkpoints;
 import org.payledger.consensus.checkpoint.Manifest;
@@ -42,7 +42,7 @@ public final class ReplicaDirectory {
     private final Path root;
     private final Path setAside;
     private final OriginFile origin;
-    private final OrderFiles orders;
+    private final ForceRequestFiles forceRequests;
 
     public ReplicaDirectory(Path directory, int group) {
         this(group, directory.resolve("group-" + group), directory.resolve("set-aside"));
@@ -53,7 +53,7 @@ public final class ReplicaDirectory {
         this.root = root;
         this.setAside = setAside;
         origin = new OriginFile(root.resolve("origin"));
-        orders = new OrderFiles(root);
+        forceRequests = new ForceRequestFiles(root);
     }
 
     /** Writes a group's first entry, which names its founders, and the state that it starts from if there is any. */
@@ -101,14 +101,14 @@ public final class ReplicaDirectory {
     }
 
     /** Only a group that is unused can be forced where it has no log. */
-    public void giveOrder(ForceOrder given) throws IOException {
+    public void giveForceRequest(ForceRequest given) throws IOException {
         if (!hasLog() && !given.unused())
             throw new NoSuchFileException(log().toString(), null, "no replica of group " + group + " here");
-        orders.give(given);
+        forceRequests.give(given);
     }
 
-    public OrderFiles orders() {
-        return orders;
+    public ForceRequestFiles forceRequests() {
+        return forceRequests;
     }
 
     /** Records that the files hold a wrong state although their checksums are right, so that no restart trusts them. */

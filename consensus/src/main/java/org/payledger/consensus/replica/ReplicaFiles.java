@@ -112,12 +112,12 @@ record ReplicaFiles(Log log, Manifest checkpoint) implements Closeable {
                 Math.clamp(site.options().checkpointLogBytes() / 8, 16 << 10, 16 << 20), earlier);
     }
 
-    /** Asks the witness whether the replica is sure. This comes before any other write, which would raise the serial. */
+    /** Asks the freshness marker whether the replica is sure. This comes before any other write, which would raise the serial. */
     boolean consult(Site site, int generation, long nonce, long nowMicros, long startedAtMicros) throws IOException {
-        DiskFreshnessMarker.Finding finding = site.witness().judge(log, startedAtMicros);
+        DiskFreshnessMarker.Finding finding = site.freshnessMarker().judge(log, startedAtMicros);
         if (finding != DiskFreshnessMarker.Finding.CURRENT) log.fork((int) nonce);
         if (finding == DiskFreshnessMarker.Finding.OLD && !log.state().damaged()) {
-            LOG.warn("The log of group {} is older than its witness, so it has lost writes", site.group());
+            LOG.warn("The log of group {} is older than its freshness marker, so it has lost writes", site.group());
             log.write(log.state().withDamage(), 0, List.of());
         }
         // A checkpoint that was copied from a peer, or taken ahead of the log's fsync, replaces the log.
@@ -128,9 +128,9 @@ record ReplicaFiles(Log log, Manifest checkpoint) implements Closeable {
                     List.of());
         }
         boolean sure = finding == DiskFreshnessMarker.Finding.CURRENT && !log.state().damaged();
-        if (sure) site.witness().vouch(log, generation, nowMicros);
+        if (sure) site.freshnessMarker().vouch(log, generation, nowMicros);
         else
-            site.witness().erase();
+            site.freshnessMarker().erase();
         return sure;
     }
 

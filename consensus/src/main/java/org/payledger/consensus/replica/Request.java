@@ -9,7 +9,7 @@ import org.payledger.consensus.core.Position;
 
 /** What one replica asks of another, outside the Raft protocol. */
 sealed interface Request {
-    /** The answer to a claim, or to a request to be excused. */
+    /** The answer to a proposal, or to a request to be excused. */
     enum Answer {
         AGREED,
         /** The peer is still opening or checking its files. */
@@ -17,25 +17,25 @@ sealed interface Request {
         HAS_LEADER,
         /** The peer has more of the log, or cannot rule that out. */
         HAS_MORE,
-        HAS_ORDER,
-        /** The peer agrees to a claim, and has no log of its own. */
+        HAS_FORCE_REQUEST,
+        /** The peer agrees to a proposal, and has no log of its own. */
         HAS_NOTHING,
         /** The leader needs the asker or has damaged files itself, or the peer does not lead. */
         NOT_EXCUSED
     }
 
-    /** What a node does when it agrees to a claim. */
+    /** What a node does when it agrees to a proposal. */
     enum Purpose {
         /** Nothing. The sender's log has one voter, and it asks only whether anybody holds more. */
         INQUIRE,
-        /** It gives up its own order to force a quorum. */
+        /** It gives up its own request to force a quorum. */
         ANNOUNCE,
         /** It also becomes unsure. */
         BIND
     }
 
     /**
-     * What goes with a claim.
+     * What goes with a proposal.
      *
      * @param gone the nodes of the group that the sender takes to have stopped
      */
@@ -43,7 +43,7 @@ sealed interface Request {
 
     /** Says that the sender is about to go on alone. The reply is a {@link Verdict}. */
     @Tag(1)
-    record Claim(Lineage lineage, Position last,
+    record ForceProposal(Lineage lineage, Position last,
             @Since(value = 5, ignorable = true) @Nullable Terms terms) implements Request {
         Purpose purpose() {
             return terms == null ? Purpose.ANNOUNCE : terms.purpose;
@@ -78,7 +78,7 @@ sealed interface Request {
     @Tag(9)
     record Whence() implements Request {}
 
-    /** Says that the sender's order has been declined, so that the peer may take one. Release 0.6.0 refuses it. */
+    /** Says that the sender's force request has been declined, so that the peer may take one. Release 0.6.0 refuses it. */
     @Tag(10)
     record Release() implements Request {}
 

@@ -45,7 +45,7 @@ final class Retirement {
         Held held = inspect(site);
         if (held != null && !held.isEmpty && !theirs.isEmpty() && theirs.stream().allMatch(held.lineage::overrules))
             throw new IOException("the replica of group " + site.group() + " here has overruled those that answer");
-        site.witness().erase();
+        site.freshnessMarker().erase();
         for (Lineage other : theirs) {
             if (held != null && other.overrules(held.lineage)) {
                 LOG.warn("A forced quorum has overruled this replica of group {}. Its files are now in {}",

@@ -103,9 +103,9 @@ final class Run<A> {
         });
     }
 
-    /** Whether it holds a forced history that no claim ranks. That gives way only to one which has a leader. */
-    boolean holdsUnclaimedHistory() {
-        return raft.log().last().index() > 0 && Lookout.isUnclaimed(site, lineage);
+    /** Whether it holds a forced history that no fence ranks. That gives way only to one which has a leader. */
+    boolean holdsUnfencedHistory() {
+        return raft.log().last().index() > 0 && Lookout.isUnfenced(site, lineage);
     }
 
     long applied() {
@@ -122,7 +122,7 @@ final class Run<A> {
             readClock();
             boolean wasSure = raft.trust() == Trust.SURE;
             input.run();
-            if (wasSure && raft.trust() != Trust.SURE) site.witness().revoke();
+            if (wasSure && raft.trust() != Trust.SURE) site.freshnessMarker().revoke();
             abstention.noteCommit();
             noteRole();
             deferWork();

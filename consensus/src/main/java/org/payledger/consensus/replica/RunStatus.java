@@ -53,26 +53,26 @@ final class RunStatus {
         if (raft.leader() == Raft.NOBODY && lookout.objection() != null && lookout.rivals().isEmpty())
             problem = lookout.objection();
         if (abstention.objection() != null && raft.log().last().index() > 0) problem = abstention.objection();
-        // A voter is shown as benched from the moment that it may be, and until it certainly is not.
-        Membership standing = latest.benched().size() > members.benched().size() ? latest : members;
+        // A voter is shown as deactivated from the moment that it may be, and until it certainly is not.
+        Membership standing = latest.deactivated().size() > members.deactivated().size() ? latest : members;
         if (last != null && last.phase() == phase && last.appliedIndex() == applied && last.leader() == raft.leader()
-                && Objects.equals(last.problem(), problem) && last.benched().equals(standing.benched())) {
+                && Objects.equals(last.problem(), problem) && last.deactivated().equals(standing.deactivated())) {
             return last;
         }
         last = new ReplicaStatus(phase, raft.leader(), members.voters(), applied, forcedQuorums, problem,
-                standing.benched(), standing.away());
+                standing.deactivated(), standing.away());
         return last;
     }
 
     private @Nullable String problemOfStanding(Membership members) {
-        if (members.benched().isEmpty()) return null;
+        if (members.deactivated().isEmpty()) return null;
         if (raft.leader() != Raft.NOBODY)
-            return members.isActive(self) ? null : "it is benched, and counts for no majority until it has caught up";
+            return members.isActive(self) ? null : "it is deactivated, and counts for no majority until it has caught up";
         List<Integer> awaited = raft.silent().stream().filter(members::isActive).toList();
         return awaited.isEmpty()
                 ? null
-                : "it waits to hear from nodes " + awaited + ", since nodes " + members.benched()
-                        + " were benched while they were out of reach, and count for no majority";
+                : "it waits to hear from nodes " + awaited + ", since nodes " + members.deactivated()
+                        + " were deactivated while they were out of reach, and count for no majority";
     }
 
     private String whyRejoining() {
@@ -80,7 +80,7 @@ final class RunStatus {
         if (raft.leader() != Raft.NOBODY) return "it is catching up, and counts for no majority until then";
         if (!lookout.rivals().isEmpty()) {
             return "nodes " + lookout.rivals() + " hold the shard from another forced quorum. Give an empty disk to"
-                    + " whichever nodes the latest order took for gone";
+                    + " whichever nodes the latest force request took for gone";
         }
         List<Integer> silent = raft.silent();
         String waits = silent.isEmpty()

@@ -35,17 +35,17 @@ final class SoleVoter {
         if (!raft.mayLackSoleVoter() || asking || now < askAt) return;
         asking = true;
         askAt = now + site.timing().solitude() / 2;
-        int generation = site.witness().generation();
-        Position claimed = raft.log().last();
+        int generation = site.freshnessMarker().generation();
+        Position proposed = raft.log().last();
         Set<Integer> agreed = new TreeSet<>();
-        CompletableFuture.allOf(Claims.jury(site, run).stream()
-                .map(node -> Claims.put(site, run, node, INQUIRY).thenAccept(verdict -> {
+        CompletableFuture.allOf(ForceProposals.jury(site, run).stream()
+                .map(node -> ForceProposals.put(site, run, node, INQUIRY).thenAccept(verdict -> {
                     if (verdict.agrees()) agreed.add(node);
                 })).toArray(CompletableFuture<?>[]::new)).whenComplete((_, _) -> run.handle(() -> {
                     asking = false;
-                    awaited = Claims.jury(site, run).stream().filter(node -> !agreed.contains(node)).toList();
-                    if (awaited.isEmpty() && generation == site.witness().generation()
-                            && claimed.equals(raft.log().last())) {
+                    awaited = ForceProposals.jury(site, run).stream().filter(node -> !agreed.contains(node)).toList();
+                    if (awaited.isEmpty() && generation == site.freshnessMarker().generation()
+                            && proposed.equals(raft.log().last())) {
                         raft.trustSoleVoter();
                     }
                 }));

@@ -21,15 +21,15 @@ final class StatusBoard {
     private final int group;
     private final StateMachine<?> machine;
     private final Damage damage;
-    private final ForcedQuorum order;
+    private final ForcedQuorum forceRequest;
     private volatile ReplicaStatus status = new ReplicaStatus(ReplicaStatus.Phase.CATCHING_UP, ReplicaStatus.NO_LEADER,
             List.of(), 0, 0, null);
     private volatile boolean damaged;
     private @Nullable String loss;
 
-    StatusBoard(int group, StateMachine<?> machine, Damage damage, ForcedQuorum order) {
+    StatusBoard(int group, StateMachine<?> machine, Damage damage, ForcedQuorum forceRequest) {
         this.damage = damage;
-        this.order = order;
+        this.forceRequest = forceRequest;
         this.group = group;
         this.machine = machine;
     }
@@ -59,19 +59,19 @@ final class StatusBoard {
     /** Shows a replica that is not running. */
     void show(ReplicaStatus.Phase phase, @Nullable String problem) {
         show(new ReplicaStatus(phase, ReplicaStatus.NO_LEADER, status.members(), status.appliedIndex(),
-                status.forcedQuorums(), problem, status.benched(), status.away()));
+                status.forcedQuorums(), problem, status.deactivated(), status.away()));
     }
 
     void show(ReplicaStatus shown) {
         ReplicaStatus before = status;
         damaged = damage.isSuspected();
-        ReplicaStatus next = loss == null && !damaged && order.refusal() == null ? shown : withNotes(shown);
+        ReplicaStatus next = loss == null && !damaged && forceRequest.refusal() == null ? shown : withNotes(shown);
         status = next;
         if (next.phase() == ReplicaStatus.Phase.REJOINING && !Objects.equals(next.problem(), before.problem())) {
             LOG.info("The replica of group {} is not serving: {}", group, next.problem());
         }
-        if (next.phase() == ReplicaStatus.Phase.LEADING && !next.benched().equals(before.benched()))
-            LOG.warn("The benched voters of group {}, which count for no majority, are now {}", group, next.benched());
+        if (next.phase() == ReplicaStatus.Phase.LEADING && !next.deactivated().equals(before.deactivated()))
+            LOG.warn("The deactivated voters of group {}, which count for no majority, are now {}", group, next.deactivated());
         if (next.phase() == before.phase() && next.leader() == before.leader()
                 && next.members().equals(before.members())) {
             return;
@@ -84,9 +84,9 @@ final class StatusBoard {
 
     private ReplicaStatus withNotes(ReplicaStatus shown) {
         boolean runs = shown.phase() != ReplicaStatus.Phase.HALTED;
-        String problems = Stream.of(shown.problem(), order.refusal(), runs ? damage.problem() : null, loss)
+        String problems = Stream.of(shown.problem(), forceRequest.refusal(), runs ? damage.problem() : null, loss)
                 .filter(Objects::nonNull).collect(Collectors.joining("; "));
         return new ReplicaStatus(shown.phase(), shown.leader(), shown.members(), shown.appliedIndex(),
-                shown.forcedQuorums(), problems, shown.benched(), shown.away());
+                shown.forcedQuorums(), problems, shown.deactivated(), shown.away());
     }
 }

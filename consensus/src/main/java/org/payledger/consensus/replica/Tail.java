@@ -20,22 +20,22 @@ record Tail(Jobs jobs, RaftLog log, Log disk, Applier<?> applier, StateMachine<?
     /** @param ends the last entry to keep, for each count that the examination may give */
     record Examined(Examination examination, List<Position> ends) {}
 
-    /** Saves an order's id, and begins the state machine's check. That holds only while the log ends where it does now. */
-    CompletableFuture<Examined> examine(ReplicaDirectory directory, long order) {
-        record Read(List<Long> orders, List<Entry> entries) {}
+    /** Saves a force request's id, and begins the state machine's check. That holds only while the log ends where it does now. */
+    CompletableFuture<Examined> examine(ReplicaDirectory directory, long forceRequest) {
+        record Read(List<Long> forceRequests, List<Entry> entries) {}
         Position last = log.last();
         long commit = log.commit();
         if (applier.applied() < commit || log.synced() < last.index())
             return Jobs.refusal("it has yet to apply its own log");
         var read = new CompletableFuture<Read>();
         jobs.offload(Loop.Workers.URGENT,
-                () -> new Read(directory.orders().save(order), disk.read(commit + 1, last.index())),
+                () -> new Read(directory.forceRequests().save(forceRequest), disk.read(commit + 1, last.index())),
                 read::complete);
         return read.thenCompose(found -> {
             if (applier.applied() != commit || !log.last().equals(last)) return Jobs.refusal("its log has changed");
             List<Entry> data = found.entries.stream().filter(entry -> entry.kind() == Entry.Kind.DATA).toList();
             return CompletableFuture.completedFuture(new Examined(
-                    machine.examine(found.orders, data.stream().map(entry -> ByteBuffer.wrap(entry.data())).toList()),
+                    machine.examine(found.forceRequests, data.stream().map(entry -> ByteBuffer.wrap(entry.data())).toList()),
                     Stream.concat(data.stream().map(entry -> log.at(entry.index() - 1)), Stream.of(last)).toList()));
         });
     }

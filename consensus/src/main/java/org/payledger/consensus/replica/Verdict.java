@@ -8,7 +8,7 @@ import org.payledger.codec.Since;
 import org.payledger.consensus.replica.Request.Answer;
 
 /**
- * A node's reply to a {@link Request.Claim}. Its bytes start with the answer, which is all that 0.4.0 reads or writes.
+ * A node's reply to a {@link Request.ForceProposal}. Its bytes start with the answer, which is all that 0.4.0 reads or writes.
  *
  * @param grounds null from a node of 0.4.0
  */
@@ -54,14 +54,14 @@ record Verdict(Answer answer, @Nullable Grounds grounds) {
         return answer == Answer.AGREED || answer == Answer.HAS_NOTHING;
     }
 
-    /** Why the claim must fail, in words that follow the node's name, or null if it agrees or has yet to say. */
+    /** Why the proposal must fail, in words that follow the node's name, or null if it agrees or has yet to say. */
     @Nullable
     String objection() {
         if (grounds != null && grounds.objection != null) return grounds.objection;
         return switch (answer) {
             case HAS_LEADER -> "knows a leader";
-            case HAS_MORE -> "has more of its log, so give the order there";
-            case HAS_ORDER -> "has the same order, and a better claim";
+            case HAS_MORE -> "has more of its log, so give the force request there";
+            case HAS_FORCE_REQUEST -> "has the same force request, and a better proposal";
             case AGREED, HAS_NOTHING, NOT_YET, NOT_EXCUSED -> null;
         };
     }

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Drives bare cores by a scheduler that no real network resembles: it splits the group at will, holds messages for any
- * time, repeats them, benches any voter, and puts a minority of disks back. Run more with {@code -Dseeds=N -Dseed=FIRST}.
+ * time, repeats them, deactivates any voter, and puts a minority of disks back. Run more with {@code -Dseeds=N -Dseed=FIRST}.
  */
 class AdversaryTest {
     private static final int STEPS = 150;
@@ -52,13 +52,13 @@ class AdversaryTest {
 
     private static final class Adversary {
         private final SplittableRandom random;
-        private final Bench group;
+        private final ScriptedGroup group;
         private final int voters;
         private final int nodes;
         private final boolean changesMembers;
-        private final boolean benches;
-        private final List<Bench.Letter> held = new ArrayList<>();
-        private final Map<Integer, List<Bench.Image>> copies = new TreeMap<>();
+        private final boolean deactivates;
+        private final List<ScriptedGroup.Letter> held = new ArrayList<>();
+        private final Map<Integer, List<ScriptedGroup.Image>> copies = new TreeMap<>();
         private final Set<Integer> forgetful = new TreeSet<>();
 
         Adversary(long seed, int voters) {
@@ -66,8 +66,8 @@ class AdversaryTest {
             random = new SplittableRandom(seed);
             changesMembers = random.nextInt(3) == 0;
             nodes = changesMembers ? voters + 1 : voters;
-            group = new Bench(seed, voters, nodes, random.nextBoolean());
-            benches = random.nextBoolean();
+            group = new ScriptedGroup(seed, voters, nodes, random.nextBoolean());
+            deactivates = random.nextBoolean();
             // Such leaders neither bring a voter back unasked, nor let followers commit.
             if (random.nextInt(3) == 0) group.clusterVersion = Membership.VERSION_OF_STANDING - 1;
         }
@@ -75,7 +75,7 @@ class AdversaryTest {
         long play() {
             for (int step = 0; step < STEPS; step++) {
                 int node = random.nextInt(nodes);
-                List<Bench.Image> own = copies.computeIfAbsent(node, _ -> new ArrayList<>());
+                List<ScriptedGroup.Image> own = copies.computeIfAbsent(node, _ -> new ArrayList<>());
                 own.add(group.disk(node));
                 switch (random.nextInt(12)) {
                     case 0, 1 -> stand(node);
@@ -108,7 +108,7 @@ class AdversaryTest {
             }
             int node = leaders[random.nextInt(leaders.length)];
             int other = random.nextInt(nodes);
-            switch (group.serves(node) ? random.nextInt(benches ? 12 : 6) : 0) {
+            switch (group.serves(node) ? random.nextInt(deactivates ? 12 : 6) : 0) {
                 case 0 -> group.tick(node, 1);
                 case 1, 2 -> propose(node);
                 case 3 -> group.read(node);
@@ -136,15 +136,15 @@ class AdversaryTest {
 
         private void move(Leader leader, int self, int other) {
             Membership members = group.raft(self).log.members();
-            int voter = members.benched().isEmpty() || random.nextInt(3) == 0 ? other : members.benched().getFirst();
+            int voter = members.deactivated().isEmpty() || random.nextInt(3) == 0 ? other : members.deactivated().getFirst();
             Membership next = members.moving(voter, random.nextInt(3) == 0 ? Standing.ACTIVE : Standing.AWAY);
             if (voter != self && leader.mayChangeMembers() && next.hasActiveMajority()) leader.changeMembers(next);
         }
 
-        private void forget(int node, List<Bench.Image> own) {
+        private void forget(int node, List<ScriptedGroup.Image> own) {
             if (!forgetful.contains(node) && forgetful.size() >= voters / 2) return;
             forgetful.add(node);
-            group.start(node, random.nextInt(4) == 0 ? Bench.EMPTY : own.get(random.nextInt(own.size())), false);
+            group.start(node, random.nextInt(4) == 0 ? ScriptedGroup.EMPTY : own.get(random.nextInt(own.size())), false);
         }
 
         private void replay() {
@@ -167,7 +167,7 @@ class AdversaryTest {
                 for (int other = 0; other < nodes; other++) {
                     if (!stalled.contains(other)) group.sync(other);
                 }
-                for (Bench.Letter letter : group.take(_ -> true)) {
+                for (ScriptedGroup.Letter letter : group.take(_ -> true)) {
                     held.add(letter);
                     if (reach.contains(letter.from()) && reach.contains(letter.to())) group.deliver(letter);
                 }

@@ -12,7 +12,7 @@ class EarlyCommitTest {
     private static final int B = 1;
     private static final int C = 2;
 
-    private Bench group = ledBy(3, A, B, C);
+    private ScriptedGroup group = ledBy(3, A, B, C);
 
     @Test
     void oneOfThreeCommitsOnceItAndItsLeaderHaveSyncedInEitherOrder() {
@@ -48,7 +48,7 @@ class EarlyCommitTest {
     }
 
     @Test
-    void aBenchedVoterWaitsForItsLeader() {
+    void aDeactivatedVoterWaitsForItsLeader() {
         move(C, Standing.AWAY);
         assertThat(commitsBeforeItsLeader(C)).isFalse();
     }
@@ -68,7 +68,7 @@ class EarlyCommitTest {
         syncAndTell(B, B);
         Position last = group.raft(B).log.last();
         group.deliver(
-                new Bench.Letter(C, B, new Message.Append(9, 1, false, entry - 1, last, List.of(), null, entry, null)));
+                new ScriptedGroup.Letter(C, B, new Message.Append(9, 1, false, entry - 1, last, List.of(), null, entry, null)));
         group.sync(B);
         assertThat(group.raft(B).log.commit()).isLessThan(entry);
     }

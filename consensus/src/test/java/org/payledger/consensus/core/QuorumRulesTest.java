@@ -20,7 +20,7 @@ class QuorumRulesTest {
 
     @Test
     void anOldDiskElectsNobodyWhoIsBehind() {
-        Bench group = ledBy(3, A, C);
+        ScriptedGroup group = ledBy(3, A, C);
         group.start(C, group.founded, false);
         assertThat(group.elect(B, C)).isFalse();
         assertThat(group.elect(C, B)).isFalse();
@@ -28,8 +28,8 @@ class QuorumRulesTest {
 
     @Test
     void anOldDiskRevivesNoDeposedLeaderForWritesOrReads() {
-        Bench group = ledBy(3, A, B, C);
-        Bench.Image old = group.disk(C);
+        ScriptedGroup group = ledBy(3, A, B, C);
+        ScriptedGroup.Image old = group.disk(C);
         assertThat(group.elect(B, C)).isTrue();
         group.talk(B, C);
         group.start(C, old, false);
@@ -48,9 +48,9 @@ class QuorumRulesTest {
     @ValueSource(ints = {1, 3, 5})
     void allVotersTogetherEndAPowerLoss(int voters) {
         int[] all = IntStream.range(0, voters).toArray();
-        Bench group = ledBy(voters, all);
+        ScriptedGroup group = ledBy(voters, all);
         for (int node : all)
-            group.start(node, node > voters / 2 ? Bench.EMPTY : group.disk(node), false);
+            group.start(node, node > voters / 2 ? ScriptedGroup.EMPTY : group.disk(node), false);
         if (voters > 1) assertThat(group.elect(Arrays.copyOf(all, voters - 1))).isFalse();
         assertThat(group.elect(all)).isTrue();
         group.talk(all);
@@ -60,25 +60,25 @@ class QuorumRulesTest {
 
     @Test
     void anUnsureVoteCountsOnlyUnderTheNonceThatTheCandidateKnew() {
-        Bench group = new Bench(1, 3, 3, false);
+        ScriptedGroup group = new ScriptedGroup(1, 3, 3, false);
         for (int node : List.of(A, B, C))
             group.start(node, group.founded, false);
         group.canvass(A);
         group.settle(letter -> !(letter.message() instanceof Message.VoteRequest request && request.binding()), A, B,
                 C);
         group.start(C, group.founded, false);
-        group.settle(Bench::isAboutVotes, A, B, C);
+        group.settle(ScriptedGroup::isAboutVotes, A, B, C);
         assertThat(group.raft(C).term()).isEqualTo(2);
         assertThat(group.leads(A)).isFalse();
     }
 
     @Test
     void twoEmptyDisksStartNoNewHistoryEvenAfterAReboot() {
-        Bench group = ledBy(3, A, B);
-        group.start(A, Bench.EMPTY, false);
-        group.start(B, Bench.EMPTY, false);
+        ScriptedGroup group = ledBy(3, A, B);
+        group.start(A, ScriptedGroup.EMPTY, false);
+        group.start(B, ScriptedGroup.EMPTY, false);
         assertThat(group.elect(C, A, B)).isFalse();
-        group.deliver(new Bench.Letter(C, A, new Message.VoteRequest(9, 9, true, Position.START, null)));
+        group.deliver(new ScriptedGroup.Letter(C, A, new Message.VoteRequest(9, 9, true, Position.START, null)));
         assertThat(group.sync(A)).isTrue();
         group.start(A, group.disk(A), false);
         assertThat(group.elect(C, A, B)).isFalse();
@@ -86,7 +86,7 @@ class QuorumRulesTest {
 
     @Test
     void aVoteInATermThatIsKnownAlreadyOutlivesARestart() {
-        Bench group = ledBy(3, A, B, C);
+        ScriptedGroup group = ledBy(3, A, B, C);
         Position last = group.raft(B).log.last();
         group.losePatience(B);
         assertThat(grants(group, C, new Message.VoteRequest(9, 1, true, Position.START, null))).isFalse();
@@ -97,23 +97,23 @@ class QuorumRulesTest {
 
     @Test
     void aLateAnswerFromWhenAReplicaWasSureDoesNotVouchForItsLaterOnes() {
-        Bench group = ledBy(3, A, B, C);
+        ScriptedGroup group = ledBy(3, A, B, C);
         var late = new Message.Ack(group.raft(A).term(), 1, group.raft(C).voice(), 1);
         long commit = group.raft(A).log.commit();
         group.start(C, group.founded, false);
         group.propose(A);
         group.talk(A, C);
-        group.deliver(new Bench.Letter(C, A, late));
+        group.deliver(new ScriptedGroup.Letter(C, A, late));
         assertThat(group.raft(A).log.commit()).isEqualTo(commit);
     }
 
     @Test
     void anOldCommittedEntryMakesNobodySure() {
-        Bench group = ledBy(3, A, B, C);
+        ScriptedGroup group = ledBy(3, A, B, C);
         group.start(C, group.disk(C), false);
         group.pending.clear();
         group.tick(A, 1);
-        List<Bench.Letter> heartbeat = group.take(letter -> letter.to() == C);
+        List<ScriptedGroup.Letter> heartbeat = group.take(letter -> letter.to() == C);
         group.talk(A, B, C);
         assertThat(group.raft(C).trust()).isEqualTo(Trust.SURE);
         group.start(C, group.founded, false);
@@ -125,7 +125,7 @@ class QuorumRulesTest {
 
     @Test
     void aReplicaIsSureOnlyOnceItHasSyncedItsWelcome() {
-        Bench group = ledBy(3, A, B, C);
+        ScriptedGroup group = ledBy(3, A, B, C);
         group.start(C, group.disk(C), false);
         group.tick(A, 1);
         group.take(letter -> letter.to() == C).forEach(group::deliver);
@@ -142,15 +142,15 @@ class QuorumRulesTest {
 
     @Test
     void oldVotesDoNotElectACandidateTwice() {
-        Bench group = new Bench(1, 5, 5, false);
+        ScriptedGroup group = new ScriptedGroup(1, 5, 5, false);
         group.canvass(A);
         group.settle(letter -> letter.message().term() == 1 || letter.from() == A, A, B, C, D);
-        List<Bench.Letter> votes = group.take(letter -> letter.message() instanceof Message.Vote);
+        List<ScriptedGroup.Letter> votes = group.take(letter -> letter.message() instanceof Message.Vote);
         votes.forEach(group::deliver);
         assertThat(group.leads(A)).isTrue();
         group.start(A, group.founded, false);
-        group.deliver(new Bench.Letter(E, A, new Message.TimeoutNow(1)));
-        group.settle(Bench::isAboutVotes, A, B, C, D);
+        group.deliver(new ScriptedGroup.Letter(E, A, new Message.TimeoutNow(1)));
+        group.settle(ScriptedGroup::isAboutVotes, A, B, C, D);
         votes.forEach(group::deliver);
         assertThat(group.raft(A).term()).isEqualTo(2);
         assertThat(group.leads(A)).isFalse();
@@ -158,8 +158,8 @@ class QuorumRulesTest {
 
     @Test
     void aVoteCountsOnlyOnceItIsOnDisk() {
-        Bench group = new Bench(1, 3, 3, false);
-        group.deliver(new Bench.Letter(C, A, new Message.TimeoutNow(1)));
+        ScriptedGroup group = new ScriptedGroup(1, 3, 3, false);
+        group.deliver(new ScriptedGroup.Letter(C, A, new Message.TimeoutNow(1)));
         group.take(letter -> letter.to() == B).forEach(group::deliver);
         assertThat(group.pending).noneMatch(letter -> letter.from() == B);
         group.sync(B);
@@ -171,7 +171,7 @@ class QuorumRulesTest {
 
     @Test
     void aLeaderSendsBeforeItSyncsButCountsItselfOnlyAfter() {
-        Bench group = ledBy(3, A, B, C);
+        ScriptedGroup group = ledBy(3, A, B, C);
         long commit = group.raft(A).log.commit();
         group.propose(A);
         group.take(letter -> letter.to() == B).forEach(group::deliver);
@@ -187,7 +187,7 @@ class QuorumRulesTest {
 
     @Test
     void aFollowerAcknowledgesOnlyWhatItHasSynced() {
-        Bench group = ledBy(3, A, B, C);
+        ScriptedGroup group = ledBy(3, A, B, C);
         long commit = group.raft(A).log.commit();
         group.propose(A);
         group.sync(A);
@@ -199,8 +199,8 @@ class QuorumRulesTest {
 
     @Test
     void aSmallerGroupDoesNotOverruleACommitOfTheLargerOne() {
-        Bench group = ledBy(3, A, B, C);
-        Bench.Image old = group.disk(B);
+        ScriptedGroup group = ledBy(3, A, B, C);
+        ScriptedGroup.Image old = group.disk(B);
         group.act(A, leader -> leader.changeMembers(group.raft(A).log.members().removing(C)));
         group.sync(A);
         assertThat(group.elect(B, C)).isTrue();
@@ -212,7 +212,7 @@ class QuorumRulesTest {
 
     @Test
     void aRemovedReplicaThatAloneHasTheLongestLogStandsAndHandsOver() {
-        Bench group = ledBy(4, A, B, C, D);
+        ScriptedGroup group = ledBy(4, A, B, C, D);
         group.act(A, leader -> leader.changeMembers(group.raft(A).log.members().removing(D)));
         group.take(letter -> letter.to() == D).forEach(group::deliver);
         group.sync(D);
@@ -229,7 +229,7 @@ class QuorumRulesTest {
 
     @Test
     void membersChangeOneAtATimeAndOnlyAfterACommitInTheTerm() {
-        Bench group = new Bench(1, 3, 4, false);
+        ScriptedGroup group = new ScriptedGroup(1, 3, 4, false);
         assertThat(group.elect(A, B)).isTrue();
         group.act(A, leader -> assertThat(leader.mayChangeMembers()).isFalse());
         group.talk(A, B);
@@ -239,7 +239,7 @@ class QuorumRulesTest {
 
     @Test
     void anEntryOfAnEarlierTermIsNotCommittedByCounting() {
-        Bench group = ledBy(3, A, B, C);
+        ScriptedGroup group = ledBy(3, A, B, C);
         long commit = group.raft(A).log.commit();
         group.propose(A);
         group.settle(letter -> letter.from() == A, A, B);
@@ -247,7 +247,7 @@ class QuorumRulesTest {
         assertThat(group.elect(A, B)).isTrue();
         group.take(letter -> letter.to() == B).forEach(group::deliver);
         group.tick(B, 1);
-        List<Bench.Letter> acks = group.take(letter -> letter.from() == B);
+        List<ScriptedGroup.Letter> acks = group.take(letter -> letter.from() == B);
         assertThat(acks).anyMatch(it -> it.message() instanceof Message.Ack ack && ack.match() == commit + 1);
         acks.forEach(group::deliver);
         assertThat(group.raft(A).log.commit()).isEqualTo(commit);
@@ -255,7 +255,7 @@ class QuorumRulesTest {
 
     @Test
     void fourVotersNeedThree() {
-        Bench group = ledBy(4, A, B, C);
+        ScriptedGroup group = ledBy(4, A, B, C);
         long commit = group.raft(A).log.commit();
         group.propose(A);
         group.talk(A, B);
@@ -264,9 +264,9 @@ class QuorumRulesTest {
 
     @Test
     void aReadDoesNotRideOnAnEntryThatWasSentBeforeIt() {
-        Bench group = ledBy(3, A, B, C);
+        ScriptedGroup group = ledBy(3, A, B, C);
         group.propose(A);
-        List<Bench.Letter> sentBefore = group.take(letter -> letter.to() == B);
+        List<ScriptedGroup.Letter> sentBefore = group.take(letter -> letter.to() == B);
         group.read(A);
         sentBefore.forEach(group::deliver);
         group.sync(A);
@@ -280,34 +280,34 @@ class QuorumRulesTest {
 
     @Test
     void aReplicaHaltsRatherThanDiscardWhatItKnowsToBeCommitted() {
-        Bench group = ledBy(3, A, C);
+        ScriptedGroup group = ledBy(3, A, C);
         var rival = Entry.after(group.raft(C).log.at(1), 7, Entry.Kind.WELCOME, new byte[0]);
         var append = new Message.Append(7, 1, false, 1, group.raft(C).log.at(1), List.of(rival));
-        assertThatThrownBy(() -> group.deliver(new Bench.Letter(B, C, append))).isInstanceOf(Diverged.class);
+        assertThatThrownBy(() -> group.deliver(new ScriptedGroup.Letter(B, C, append))).isInstanceOf(Diverged.class);
     }
 
     @Test
     void twoEntriesWithOneTermAndIndexDoNotPassForOne() {
-        Bench group = ledBy(3, A, B, C);
+        ScriptedGroup group = ledBy(3, A, B, C);
         Position before = group.raft(A).log.last();
         group.propose(A);
         group.take(letter -> letter.to() == B).forEach(group::deliver);
         var twin = Entry.after(before, before.term(), Entry.Kind.DATA, new byte[]{1});
         var append = new Message.Append(before.term(), 9, false, 1, before, List.of(twin));
-        assertThatThrownBy(() -> group.deliver(new Bench.Letter(A, B, append))).isInstanceOf(Diverged.class);
+        assertThatThrownBy(() -> group.deliver(new ScriptedGroup.Letter(A, B, append))).isInstanceOf(Diverged.class);
     }
 
     /** Asks B for its vote, and lets it write whatever it wants to before it answers. */
-    private static boolean grants(Bench group, int candidate, Message.VoteRequest request) {
+    private static boolean grants(ScriptedGroup group, int candidate, Message.VoteRequest request) {
         group.pending.clear();
-        group.deliver(new Bench.Letter(candidate, B, request));
+        group.deliver(new ScriptedGroup.Letter(candidate, B, request));
         group.settle(_ -> false, B);
-        return ((Message.Vote) group.take(Bench::isAboutVotes).getFirst().message()).granted();
+        return ((Message.Vote) group.take(ScriptedGroup::isAboutVotes).getFirst().message()).granted();
     }
 
     /** A group whose first node has been elected by the others that are named, and has committed with them. */
-    static Bench ledBy(int voters, int... nodes) {
-        Bench group = new Bench(1, voters, voters, false);
+    static ScriptedGroup ledBy(int voters, int... nodes) {
+        ScriptedGroup group = new ScriptedGroup(1, voters, voters, false);
         assertThat(group.elect(nodes)).isTrue();
         group.talk(nodes);
         assertThat(group.serves(nodes[0])).isTrue();

@@ -12,7 +12,7 @@ class SpreadTest {
     private static final int B = 1;
     private static final int C = 2;
 
-    private Bench group = upgraded(3);
+    private ScriptedGroup group = upgraded(3);
 
     @Test
     void allThreeApplyAfterOneFsyncEach() {
@@ -78,7 +78,7 @@ class SpreadTest {
     }
 
     @Test
-    void aBenchedVoterDoesNotCount() {
+    void aDeactivatedVoterDoesNotCount() {
         group.act(A, leader -> leader.changeMembers(group.raft(A).log.members().moving(C, Standing.AWAY)));
         group.settle(_ -> true, A, B, C);
         assertThat(isSecuredAnywhere(writeOn(A, B, C), 3)).isFalse();
@@ -115,9 +115,9 @@ class SpreadTest {
         assertThat(group.sync(A)).as("a second write").isTrue();
     }
 
-    private static Bench upgraded(int voters) {
+    private static ScriptedGroup upgraded(int voters) {
         int[] nodes = IntStream.range(0, voters).toArray();
-        Bench group = ledBy(voters, nodes);
+        ScriptedGroup group = ledBy(voters, nodes);
         group.clusterVersion = Shortcut.VERSION;
         for (int node : nodes)
             group.raft(node).usualWriteNanos = group.raft(node).timing.heartbeat() / 4;

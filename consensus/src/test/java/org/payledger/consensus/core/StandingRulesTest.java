@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** For each rule of benching, the shortest story in which a group that lacked it would do harm or get stuck. */
+/** For each rule of deactivation, the shortest story in which a group that lacked it would do harm or get stuck. */
 class StandingRulesTest {
     private static final int A = 0;
     private static final int B = 1;
@@ -19,9 +19,9 @@ class StandingRulesTest {
     @Test
     void aVoterThatIsAwayLetsAnOldOrEmptyDiskCompleteAMajority() {
         for (boolean empty : List.of(false, true)) {
-            Bench group = scripted(3, A, B, C);
+            ScriptedGroup group = scripted(3, A, B, C);
             sendAway(group, C, A, B);
-            group.start(B, empty ? Bench.EMPTY : group.founded, false);
+            group.start(B, empty ? ScriptedGroup.EMPTY : group.founded, false);
             group.start(A, group.disk(A), true);
             assertThat(group.elect(B, A)).isFalse();
             assertThat(group.elect(A, B)).isTrue();
@@ -32,9 +32,9 @@ class StandingRulesTest {
     }
 
     @Test
-    void aDeposedLeaderThatBenchesAVoterAloneCannotGoOnWithAnOldDisk() {
-        Bench group = scripted(3, A, B, C);
-        Bench.Image old = group.disk(C);
+    void aDeposedLeaderThatDeactivatesAVoterAloneCannotGoOnWithAnOldDisk() {
+        ScriptedGroup group = scripted(3, A, B, C);
+        ScriptedGroup.Image old = group.disk(C);
         assertThat(group.elect(C, B)).isTrue();
         group.talk(C, B);
         move(group, A, B, Standing.AWAY);
@@ -47,7 +47,7 @@ class StandingRulesTest {
 
     @Test
     void aVoterOnItsWayBackCommitsNothingThatTheOthersCouldOverrule() {
-        Bench group = scripted(3, A, B, C);
+        ScriptedGroup group = scripted(3, A, B, C);
         sendAway(group, C, A, B);
         long commit = group.raft(A).log.commit();
         move(group, A, C, Standing.ACTIVE);
@@ -59,8 +59,8 @@ class StandingRulesTest {
     }
 
     @Test
-    void aBenchedVoterElectsNobody() {
-        Bench group = scripted(3, A, B, C);
+    void aDeactivatedVoterElectsNobody() {
+        ScriptedGroup group = scripted(3, A, B, C);
         move(group, A, B, Standing.AWAY);
         group.talk(A, C);
         assertThat(group.elect(C, B)).isFalse();
@@ -68,7 +68,7 @@ class StandingRulesTest {
 
     @Test
     void aVoterThatIsAwayCountsForNoCommitReadOrElection() {
-        Bench group = scripted(3, A, B, C);
+        ScriptedGroup group = scripted(3, A, B, C);
         sendAway(group, C, A, B);
         long commit = group.raft(A).log.commit();
         group.read(A);
@@ -84,13 +84,13 @@ class StandingRulesTest {
 
     @Test
     void eachVoterThatIsAwayExcusesOnlyOneThatIsUnsure() {
-        Bench three = scripted(3, A, B, C);
+        ScriptedGroup three = scripted(3, A, B, C);
         sendAway(three, C, A, B);
         IntStream.of(A, B).forEach(node -> three.start(node, three.disk(node), false));
         assertThat(three.elect(A, B)).isFalse();
         assertThat(three.elect(A, B, C)).as("all the voters").isTrue();
 
-        Bench five = scripted(5, A, B, C, D, E);
+        ScriptedGroup five = scripted(5, A, B, C, D, E);
         sendAway(five, E, A, B, C, D);
         IntStream.of(A, B).forEach(node -> five.start(node, five.disk(node), false));
         assertThat(five.elect(A, B, C)).isFalse();
@@ -99,11 +99,11 @@ class StandingRulesTest {
 
     @Test
     void twoOfFiveThatAreAwayLetTwoOthersForget() {
-        Bench group = scripted(5, A, B, C, D, E);
+        ScriptedGroup group = scripted(5, A, B, C, D, E);
         sendAway(group, E, A, B, C);
         sendAway(group, D, A, B, C);
         group.start(A, group.founded, false);
-        group.start(B, Bench.EMPTY, false);
+        group.start(B, ScriptedGroup.EMPTY, false);
         assertThat(group.elect(C, A, D, E)).as("with only two that are active").isFalse();
         assertThat(group.elect(C, A, B)).isTrue();
         group.talk(C, A, B);
@@ -112,7 +112,7 @@ class StandingRulesTest {
 
     @Test
     void anUnsureAnswerInPlaceOfAnAbsentVoterCountsOnlyUnderTheNonceThatTheCandidateKnew() {
-        Bench group = scripted(3, A, B, C);
+        ScriptedGroup group = scripted(3, A, B, C);
         sendAway(group, C, A, B);
         long commit = group.raft(A).log.commit();
         group.start(B, group.disk(B), false);
@@ -126,9 +126,9 @@ class StandingRulesTest {
 
     @Test
     void twoDisksThatGoBackToWhenAVoterWasAwayStillNeedThatVoter() {
-        Bench group = scripted(3, A, B, C);
+        ScriptedGroup group = scripted(3, A, B, C);
         sendAway(group, C, A, B);
-        List<Bench.Image> old = List.of(group.disk(A), group.disk(B));
+        List<ScriptedGroup.Image> old = List.of(group.disk(A), group.disk(B));
         for (int step = 0; step < 2; step++) {
             move(group, A, C, Standing.ACTIVE);
             group.talk(A, B, C);
@@ -140,8 +140,8 @@ class StandingRulesTest {
     }
 
     @Test
-    void aBenchedVoterThatAloneHasTheLongestLogStandsAndHandsOver() {
-        Bench group = scripted(3, A, B, C);
+    void aDeactivatedVoterThatAloneHasTheLongestLogStandsAndHandsOver() {
+        ScriptedGroup group = scripted(3, A, B, C);
         move(group, A, C, Standing.AWAY);
         group.take(letter -> letter.to() == C).forEach(group::deliver);
         group.sync(C);
@@ -158,13 +158,13 @@ class StandingRulesTest {
 
     @Test
     void mostVotersStayActive() {
-        Bench group = scripted(3, A, B, C);
+        ScriptedGroup group = scripted(3, A, B, C);
         sendAway(group, C, A, B);
         assertThatThrownBy(() -> move(group, A, B, Standing.AWAY)).hasMessageContaining("most voters stay active");
     }
 
     @Test
-    void membersWithNoBenchedVoterHaveTheBytesThatEarlierReleasesRead() {
+    void membersWithNoDeactivatedVoterHaveTheBytesThatEarlierReleasesRead() {
         Membership all = Membership.of(List.of(A, B, C));
         Membership away = all.moving(C, Standing.AWAY).moving(C, Standing.AWAY);
         assertThat(Membership.decode(away.encode())).isEqualTo(away);
@@ -173,18 +173,18 @@ class StandingRulesTest {
     }
 
     /** A group whose leaders change nobody's standing unasked. */
-    private static Bench scripted(int voters, int... nodes) {
-        Bench group = ledBy(voters, nodes);
+    private static ScriptedGroup scripted(int voters, int... nodes) {
+        ScriptedGroup group = ledBy(voters, nodes);
         group.clusterVersion = Membership.VERSION_OF_STANDING - 1;
         return group;
     }
 
-    private static void move(Bench group, int leader, int voter, Standing goal) {
+    private static void move(ScriptedGroup group, int leader, int voter, Standing goal) {
         group.act(leader, it -> it.changeMembers(group.raft(leader).log.members().moving(voter, goal)));
     }
 
     /** The first of the nodes leads. */
-    private static void sendAway(Bench group, int voter, int... nodes) {
+    private static void sendAway(ScriptedGroup group, int voter, int... nodes) {
         for (int step = 0; step < 2; step++) {
             move(group, nodes[0], voter, Standing.AWAY);
             group.settle(_ -> true, nodes);

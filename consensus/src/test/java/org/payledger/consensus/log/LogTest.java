@@ -176,7 +176,7 @@ class LogTest {
     }
 
     @Test
-    void aWitnessSpeaksOnlyForItsOwnLogInOneBootAndForSeconds() throws IOException {
+    void aFreshnessMarkerSpeaksOnlyForItsOwnLogInOneBootAndForSeconds() throws IOException {
         Path file = disk.root().resolve("witness");
         Log log = created(1);
         new DiskFreshnessMarker(file, "boot").vouch(log, 0, 0);

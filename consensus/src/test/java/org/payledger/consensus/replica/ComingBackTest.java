@@ -29,7 +29,7 @@ import org.payledger.storage.files.Disk;
 class ComingBackTest {
     /** What happens to a stopped replica's machine, of which a copy was taken earlier. */
     enum Mishap {
-        EMPTIED, OLD_COPY, OLD_COPY_AND_REBOOT, OLD_COPY_WITH_ITS_WITNESS, FLIPPED_BIT, FLIPPED_BIT_AND_REBOOT,
+        EMPTIED, OLD_COPY, OLD_COPY_AND_REBOOT, OLD_COPY_WITH_ITS_FRESHNESS_MARKER, FLIPPED_BIT, FLIPPED_BIT_AND_REBOOT,
         LAST_SEGMENT_LOST_AND_REBOOT
     }
 
@@ -40,7 +40,7 @@ class ComingBackTest {
     void aReplicaThatForgotElectsNobodyWhileTheOnlyOtherOneIsBehind(Mishap mishap) throws IOException {
         Machine forgetful = group.machine(0);
         Snapshot disk = forgetful.disk().snapshot();
-        Snapshot witness = forgetful.memory().snapshot();
+        Snapshot freshnessMarker = forgetful.memory().snapshot();
         group.kill(0, 1);
         group.start(0);
         group.write(30);
@@ -51,11 +51,11 @@ class ComingBackTest {
         Path lastSegment = Disk.list(group.directory(0).log()).getLast();
         switch (mishap) {
             case EMPTIED -> forgetful.disk().erase();
-            case OLD_COPY, OLD_COPY_AND_REBOOT, OLD_COPY_WITH_ITS_WITNESS -> forgetful.disk().restore(disk);
+            case OLD_COPY, OLD_COPY_AND_REBOOT, OLD_COPY_WITH_ITS_FRESHNESS_MARKER -> forgetful.disk().restore(disk);
             case FLIPPED_BIT, FLIPPED_BIT_AND_REBOOT -> Group.flipBit(Disk.list(group.directory(0).log()).get(2), 30);
             case LAST_SEGMENT_LOST_AND_REBOOT -> Files.delete(lastSegment);
         }
-        if (mishap == Mishap.OLD_COPY_WITH_ITS_WITNESS) forgetful.memory().rewind(witness);
+        if (mishap == Mishap.OLD_COPY_WITH_ITS_FRESHNESS_MARKER) forgetful.memory().rewind(freshnessMarker);
         group.start(0);
         group.start(1);
         group.assertNoLeader();
@@ -70,16 +70,16 @@ class ComingBackTest {
     }
 
     @Test
-    void aCopyThatIsOnlyASecondOldElectsNobodyThoughItsWitnessComesWithIt() {
+    void aCopyThatIsOnlyASecondOldElectsNobodyThoughItsFreshnessMarkerComesWithIt() {
         group.simulation.network().cut(1, 0);
         group.simulation.network().cut(1, 2);
         group.runFor(2_000);
         Snapshot disk = group.machine(0).disk().snapshot();
-        Snapshot witness = group.machine(0).memory().snapshot();
+        Snapshot freshnessMarker = group.machine(0).memory().snapshot();
         group.write(30);
         group.kill(0, 2);
         group.machine(0).disk().restore(disk);
-        group.machine(0).memory().restore(witness);
+        group.machine(0).memory().restore(freshnessMarker);
         group.start(0);
         group.simulation.network().heal();
         group.assertNoLeader();
@@ -92,7 +92,7 @@ class ComingBackTest {
     @CsvSource({"false, false", "true, false", "false, true"})
     void aRestoreThatLeavesNoTraceHaltsTheReplicaThatKnowsBetter(boolean othersCompact, boolean itCompacts) {
         Snapshot disk = group.machine(0).disk().snapshot();
-        Snapshot witness = group.machine(0).memory().snapshot();
+        Snapshot freshnessMarker = group.machine(0).memory().snapshot();
         group.kill(1);
         group.write(30);
         if (itCompacts) compact(2);
@@ -100,7 +100,7 @@ class ComingBackTest {
         group.kill(0, 2);
         group.checks = false;
         group.machine(0).disk().restore(disk);
-        group.machine(0).memory().rewind(witness);
+        group.machine(0).memory().rewind(freshnessMarker);
         group.start(0);
         group.start(1);
         group.write(1);
@@ -115,7 +115,7 @@ class ComingBackTest {
         group.kill(0, 1, 2);
         group.start(2);
         group.runFor(100);
-        group.order(2);
+        group.requestForce(2);
         group.write(1);
         assertThat(group.node(2).diary().lines()).hasSize(lines + 1);
     }
@@ -148,7 +148,7 @@ class ComingBackTest {
     }
 
     @Test
-    void anUnsureReplicaThatWritesItsLogGetsNoWitness() {
+    void anUnsureReplicaThatWritesItsLogGetsNoFreshnessMarker() {
         List<Integer> followers = group.followers();
         int rebooted = followers.getFirst();
         group.losePower(rebooted, followers.getLast());
@@ -342,17 +342,17 @@ class ComingBackTest {
         group.write(40);
         group.runFor(1_000);
         var late = disk.snapshot();
-        long writes = witnessedWrites(group, node);
+        long writes = markedWrites(group, node);
         group.kill(node);
         disk.restore(early);
         group.start(node);
         group.awaitAgreement();
-        while (witnessedWrites(group, node) < writes) {
+        while (markedWrites(group, node) < writes) {
             var answer = group.propose(group.leader(), 0);
-            group.await("a write", () -> answer.isDone() || witnessedWrites(group, node) == writes);
+            group.await("a write", () -> answer.isDone() || markedWrites(group, node) == writes);
         }
         group.kill(node);
-        assertThat(witnessedWrites(group, node)).isEqualTo(writes);
+        assertThat(markedWrites(group, node)).isEqualTo(writes);
 
         disk.restore(late);
         group.start(node);
@@ -360,7 +360,7 @@ class ComingBackTest {
         assertThat(Objects.requireNonNull(group.raft(node)).trust()).isNotEqualTo(Trust.SURE);
     }
 
-    private static long witnessedWrites(Group group, int node) {
+    private static long markedWrites(Group group, int node) {
         long writes = 0;
         for (String name : List.of("", ".other")) {
             Path file = group.machine(node).memory().root().resolve("witness/group-" + Group.NUMBER + name);
@@ -368,7 +368,7 @@ class ComingBackTest {
                 ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file));
                 if (bytes.hasRemaining()) writes = Math.max(writes, bytes.getLong(bytes.limit() - 2 * Long.BYTES));
             } catch (IOException _) {
-                // An unsure replica has no witness.
+                // An unsure replica has no freshness marker.
             }
         }
         return writes;

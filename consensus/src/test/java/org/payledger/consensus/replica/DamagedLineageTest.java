@@ -112,7 +112,7 @@ class DamagedLineageTest {
     private void force() {
         group.losePower(1, 2);
         group.runFor(2_000);
-        group.order(0);
+        group.requestForce(0);
         group.write(10);
         group.runFor(1_000);
     }

@@ -57,7 +57,7 @@ final class Diary implements StateMachine<Diary.Receipt> {
     long logCacheBytes = Long.MAX_VALUE;
     long logWantedAfter = Long.MAX_VALUE;
 
-    /** Checks an order, given the ids that came with it. */
+    /** Checks a force request, given the ids that came with it. */
     @Nullable
     Function<List<Long>, Examination> examiner;
 
@@ -177,8 +177,8 @@ final class Diary implements StateMachine<Diary.Receipt> {
     }
 
     @Override
-    public Examination examine(List<Long> orders, List<ByteBuffer> tail) {
-        return examiner == null ? StateMachine.super.examine(orders, tail) : examiner.apply(orders);
+    public Examination examine(List<Long> forceRequests, List<ByteBuffer> tail) {
+        return examiner == null ? StateMachine.super.examine(forceRequests, tail) : examiner.apply(forceRequests);
     }
 
     @Override

@@ -22,7 +22,7 @@ class DisputedLineageTest {
     void forceAQuorum() {
         group.kill(1, 2);
         group.runFor(2_000);
-        group.order(0);
+        group.requestForce(0);
         group.write(3);
     }
 

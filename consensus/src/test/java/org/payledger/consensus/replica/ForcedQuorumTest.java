@@ -12,10 +12,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.consensus.Consensus;
-import org.payledger.consensus.ForceOrder;
+import org.payledger.consensus.ForceRequest;
 import org.payledger.storage.files.Disk;
 
-/** An operator's order to go on with one replica. */
+/** An operator's request to go on with one replica. */
 class ForcedQuorumTest {
     @Test
     void theLastReplicaGoesOnAndWhatItOverrulesIsSetAsideAndReported() throws IOException {
@@ -26,7 +26,7 @@ class ForcedQuorumTest {
         group.losePower(1, 2);
         group.start(0);
         group.awaitProblem(0, "waits to hear from nodes [1, 2]");
-        group.order(0);
+        group.requestForce(0);
         group.write(2);
         assertThat(group.status(0).forcedQuorums()).isOne();
         group.machine(1).disk().erase();
@@ -51,8 +51,8 @@ class ForcedQuorumTest {
         Group group = Group.started(3);
         group.kill(1, 2);
         group.runFor(2_000);
-        group.order(0);
-        group.await("the order", () -> group.status(0).forcedQuorums() == 1);
+        group.requestForce(0);
+        group.await("the force request", () -> group.status(0).forcedQuorums() == 1);
         group.lost = letter -> letter.from() == 1;
         group.start(1);
         group.await(group.node(1).consensus().delete(Group.NUMBER, group.hint));
@@ -64,10 +64,10 @@ class ForcedQuorumTest {
     }
 
     @Test
-    void anOrderThatWasLeftOnAStoppedNodeIsVoid() {
+    void aForceRequestThatWasLeftOnAStoppedNodeIsVoid() {
         Group group = Group.started(3);
         group.kill(0, 1, 2);
-        group.order(0);
+        group.requestForce(0);
         group.start(1);
         group.start(2);
         group.write(30);
@@ -80,12 +80,12 @@ class ForcedQuorumTest {
     }
 
     @Test
-    void anOrderThatWasLeftOnAPausedNodeIsVoid() {
+    void aForceRequestThatWasLeftOnAPausedNodeIsVoid() {
         Group group = Group.started(3);
         group.await(group.replica(group.leader()).transferLeadership(1));
         group.awaitAgreement();
         group.node(0).process().pause();
-        group.order(0);
+        group.requestForce(0);
         group.runFor(6_000);
         group.write(30);
         group.kill(1, 2);
@@ -104,7 +104,7 @@ class ForcedQuorumTest {
             group.start(0);
             group.runFor(100);
             Consensus.forceQuorum(group.data(0), Group.NUMBER,
-                    new ForceOrder(List.of(2, 3, 4), false, watched ? 6_000L : 5_000L, Group.MAP));
+                    new ForceRequest(List.of(2, 3, 4), false, watched ? 6_000L : 5_000L, Group.MAP));
             group.runFor(1_900);
             group.kill(0);
         }
@@ -112,46 +112,46 @@ class ForcedQuorumTest {
     }
 
     @Test
-    void aWatchedOrderStillNeedsEveryPeerThatIsNotGone() throws IOException {
+    void aWatchedForceRequestStillNeedsEveryPeerThatIsNotGone() throws IOException {
         Group group = Group.started(5);
         group.losePower(2, 3, 4);
         group.simulation.network().cut(0, 1);
         group.runFor(6_000);
-        Consensus.forceQuorum(group.data(0), Group.NUMBER, new ForceOrder(List.of(2, 3, 4), false, 6_000L, Group.MAP));
+        Consensus.forceQuorum(group.data(0), Group.NUMBER, new ForceRequest(List.of(2, 3, 4), false, 6_000L, Group.MAP));
         group.awaitProblem(0, "the nodes [1] do not answer");
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void anOrderWithNoMapIsObeyedOnlyIfThePeersCanBeConfirmed(boolean certain) throws IOException {
+    void aForceRequestWithNoMapIsObeyedOnlyIfThePeersCanBeConfirmed(boolean certain) throws IOException {
         Group group = Group.started(3);
         group.hintIsCertain = certain;
         group.kill(1, 2);
         group.runFor(2_000);
-        Consensus.forceQuorum(group.data(0), Group.NUMBER, new ForceOrder(List.of(1, 2), false, null, null));
-        if (certain) group.await("the order", () -> group.status(0).forcedQuorums() == 1);
+        Consensus.forceQuorum(group.data(0), Group.NUMBER, new ForceRequest(List.of(1, 2), false, null, null));
+        if (certain) group.await("the force request", () -> group.status(0).forcedQuorums() == 1);
         else
-            group.awaitProblem(0, "give the order with --map");
+            group.awaitProblem(0, "give the force request with --map");
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void anOrderIsDeclinedUnlessItsMapHasBeenSaved(boolean fits) {
+    void aForceRequestIsDeclinedUnlessItsMapHasBeenSaved(boolean fits) {
         Group group = Group.started(3);
         group.learning = fits ? new CompletableFuture<>() : CompletableFuture.failedFuture(new IllegalStateException());
         group.kill(1, 2);
         group.runFor(2_000);
-        group.order(0);
-        group.awaitProblem(0, "the cluster map that came with the order");
+        group.requestForce(0);
+        group.awaitProblem(0, "the cluster map that came with the force request");
         group.assertNoLeader();
     }
 
     @Test
-    void anOrderIsDeclinedForGoodWhileThereIsALeader() {
+    void aForceRequestIsDeclinedForGoodWhileThereIsALeader() {
         Group group = Group.started(3);
         int stopped = group.followers().getFirst();
         group.kill(stopped);
-        group.hint.forEach(group::order);
+        group.hint.forEach(group::requestForce);
         group.start(stopped);
         group.runFor(1_000);
         group.kill(group.leader(), group.followers().getLast());
@@ -159,7 +159,7 @@ class ForcedQuorumTest {
     }
 
     @Test
-    void anOrderIsDeclinedIfAPeerHasMoreOfTheLog() {
+    void aForceRequestIsDeclinedIfAPeerHasMoreOfTheLog() {
         Group group = Group.started(5);
         group.kill(0);
         group.write(3);
@@ -168,68 +168,68 @@ class ForcedQuorumTest {
         group.lost = _ -> true;
         group.start(0);
         group.runFor(2_000);
-        group.order(0);
+        group.requestForce(0);
         group.assertNoLeader();
-        group.order(1);
+        group.requestForce(1);
         assertThat(group.leader()).isOne();
     }
 
     @ParameterizedTest
     @ValueSource(ints = {0, 30, 400, 1_000, 2_900, 3_200, 3_500, 6_000})
-    void ofTwoSurvivorsThatBothHaveTheOrderOneTakesTheGroup(int apartMillis) {
+    void ofTwoSurvivorsThatBothHaveTheForceRequestOneTakesTheGroup(int apartMillis) {
         for (int first : List.of(0, 1)) {
             Group group = Group.started(5);
             group.kill(2, 3, 4);
             group.runFor(2_000);
             Set<Integer> led = new TreeSet<>();
             group.scheduler.checkAfterEachEvent(() -> led.addAll(group.leaders()));
-            group.order(first);
+            group.requestForce(first);
             group.runFor(apartMillis);
-            group.order(1 - first);
+            group.requestForce(1 - first);
             group.runFor(20_000);
             assertThat(led).hasSize(1);
         }
     }
 
-    /** The claim itself needs the second agreement, which comes after three seconds. */
+    /** The proposal itself needs the second agreement, which comes after three seconds. */
     @ParameterizedTest
     @ValueSource(ints = {1_000, 4_000})
-    void aSurvivorThatHasAgreedToAClaimMakesNoneOfItsOwnThoughItIsThenCutOff(int afterMillis) {
+    void aSurvivorThatHasAgreedToAProposalMakesNoneOfItsOwnThoughItIsThenCutOff(int afterMillis) {
         Group group = Group.started(5);
         group.kill(2, 3, 4);
         group.runFor(2_000);
-        group.order(1);
+        group.requestForce(1);
         group.runFor(afterMillis);
         group.simulation.network().cut(0, 1);
-        group.order(0, List.of(1, 2, 3, 4));
+        group.requestForce(0, List.of(1, 2, 3, 4));
         group.runFor(20_000);
         assertThat(group.leaders()).isEqualTo(afterMillis < 3_000 ? List.of() : List.of(1));
 
-        // An order that the cut has voided leaves nothing behind that would stop the next.
+        // A force request that the cut has voided leaves nothing behind that would stop the next.
         group.kill(0);
-        group.order(1);
+        group.requestForce(1);
         group.write(2);
         assertThat(group.leaders()).containsExactly(1);
         assertThat(group.status(1).forcedQuorums()).isOne();
     }
 
-    /** The rival's order comes while its first agreement binds it. */
+    /** The rival's force request comes while its first agreement binds it. */
     @ParameterizedTest
     @ValueSource(ints = {500, 1_000, 10_000})
-    void aClaimantThatIsCutOffAfterTheFirstAgreementLeadsOnceTheNetworkHeals(int cutMillis) {
+    void aProposerThatIsCutOffAfterTheFirstAgreementLeadsOnceTheNetworkHeals(int cutMillis) {
         Group group = Group.started(5);
         group.kill(2, 3, 4);
         group.runFor(2_000);
         Set<Integer> led = new TreeSet<>();
         group.scheduler.checkAfterEachEvent(() -> led.addAll(group.leaders()));
-        group.order(1);
+        group.requestForce(1);
         group.runFor(1_000);
         group.simulation.network().cut(0, 1);
-        group.order(0, List.of(1, 2, 3, 4));
+        group.requestForce(0, List.of(1, 2, 3, 4));
         group.runFor(cutMillis);
         group.simulation.network().heal();
-        // Only a cut that outlasts the order needs a new one.
-        if (cutMillis > 5_000) group.order(1);
+        // Only a cut that outlasts the force request needs a new one.
+        if (cutMillis > 5_000) group.requestForce(1);
         group.runFor(20_000);
         assertThat(group.leaders()).containsExactly(1);
         assertThat(led).containsExactly(1);
@@ -242,13 +242,13 @@ class ForcedQuorumTest {
         group.kill(2, 3, 4);
         group.simulation.network().cut(0, 1);
         group.runFor(2_000);
-        group.order(0);
-        group.order(1);
+        group.requestForce(0);
+        group.requestForce(1);
         group.assertNoLeader();
         group.awaitProblem(0, "the nodes [1] do not answer");
 
         group.kill(0);
-        group.order(1);
+        group.requestForce(1);
         assertThat(group.leader()).isOne();
     }
 
@@ -258,19 +258,19 @@ class ForcedQuorumTest {
         group.simulation.network().cut(0, 1);
         group.simulation.network().cut(0, 2);
         group.runFor(2_000);
-        group.order(0);
+        group.requestForce(0);
         group.runFor(20_000);
         assertThat(group.status(0).forcedQuorums()).isZero();
     }
 
     @Test
-    void nodesThatReturnOnceTheOrderIsObeyedFormNoMajorityOfTheirOwn() {
+    void nodesThatReturnOnceTheForceRequestIsObeyedFormNoMajorityOfTheirOwn() {
         Group group = Group.started(3);
         group.await(group.replica(group.leader()).transferLeadership(1));
         group.awaitAgreement();
         group.kill(1, 2);
-        group.order(0);
-        group.await("the order", () -> group.status(0).forcedQuorums() == 1);
+        group.requestForce(0);
+        group.await("the force request", () -> group.status(0).forcedQuorums() == 1);
         group.simulation.network().cut(0, 1);
         group.simulation.network().cut(0, 2);
         group.startAll();
@@ -289,7 +289,7 @@ class ForcedQuorumTest {
         group.await("an empty log", () -> group.raft(emptied) != null);
         group.hint.stream().filter(node -> node != emptied).forEach(group::losePower);
         group.runFor(2_000);
-        group.order(emptied);
+        group.requestForce(emptied);
         group.assertNoLeader();
         group.awaitProblem(emptied, "holds nothing");
     }
@@ -300,11 +300,11 @@ class ForcedQuorumTest {
         Group group = new Group(1, 3);
         group.start(0);
         group.runFor(1_000);
-        group.order(0);
+        group.requestForce(0);
         group.assertNoLeader();
 
         group.start(1);
-        group.order(0);
+        group.requestForce(0);
         assertThat(group.leader()).isZero();
     }
 
@@ -315,9 +315,9 @@ class ForcedQuorumTest {
         group.kill(2, 3, 4);
         group.simulation.network().cut(0, 1);
         group.runFor(2_000);
-        group.order(earlier, List.of(1 - earlier, 2, 3, 4));
+        group.requestForce(earlier, List.of(1 - earlier, 2, 3, 4));
         group.runFor(2_000);
-        group.order(1 - earlier, List.of(earlier, 2, 3, 4));
+        group.requestForce(1 - earlier, List.of(earlier, 2, 3, 4));
         group.await("both", () -> group.leaders().size() == 2);
         group.simulation.network().heal();
         group.replica(0).addMember(1);
@@ -335,7 +335,7 @@ class ForcedQuorumTest {
         group.hurt.add(1);
         Group.flipBit(Disk.list(group.directory(1).log()).getFirst(), 40);
         group.runFor(2_000);
-        group.order(0);
+        group.requestForce(0);
         group.write(1);
         group.start(1);
         group.await(group.replica(0).addMember(1));

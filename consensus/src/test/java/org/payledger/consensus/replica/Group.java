@@ -28,7 +28,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Consensus;
 import org.payledger.consensus.ConsensusOptions;
-import org.payledger.consensus.ForceOrder;
+import org.payledger.consensus.ForceRequest;
 import org.payledger.consensus.Replica;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.consensus.ReplicaStatus.Phase;
@@ -132,7 +132,7 @@ final class Group {
     final Set<Integer> hurt = new TreeSet<>();
     Predicate<Letter> lost = _ -> false;
     boolean hintIsCertain;
-    /** What becomes of the map that an order brings. */
+    /** What becomes of the map that a force request brings. */
     CompletableFuture<?> learning = CompletableFuture.completedFuture(true);
     double unruliness;
     long checkpointLogBytes = 1 << 20;
@@ -141,7 +141,7 @@ final class Group {
     boolean thrifty;
     /** How many followers are to apply each entry as soon as they may. */
     int hastened;
-    Duration benchAfter = ConsensusOptions.BENCH_AFTER;
+    Duration deactivateAfter = ConsensusOptions.DEACTIVATE_AFTER;
     /** Off for stories that no protocol survives. */
     boolean checks = true;
     int bulkRequests;
@@ -219,7 +219,7 @@ final class Group {
         Machine machine = machine(node);
         SimulatedProcess process = machine.start(1 + node % 2);
         Loop loop = process.loops().ofShard(NUMBER);
-        var options = new ConsensusOptions(data(node), machine.memory().root().resolve("witness"), TIMEOUT, benchAfter,
+        var options = new ConsensusOptions(data(node), machine.memory().root().resolve("witness"), TIMEOUT, deactivateAfter,
                 checkpointLogBytes, _ -> logRoomBytes, thrifty, Long.toString(machine.bootId()), loop.nanoTime());
         return Consensus.start(options, new UnrulyNetwork(process.network(), loop, this),
                 process.loops(), new RosterOf(node));
@@ -233,13 +233,13 @@ final class Group {
         IntStream.of(victims).forEach(node -> machine(node).losePower());
     }
 
-    /** Gives the order as an operator does who knows which nodes are down. */
-    void order(int node) {
-        order(node, IntStream.range(0, MOST_NODES).filter(other -> !running().contains(other)).boxed().toList());
+    /** Gives the force request as an operator does who knows which nodes are down. */
+    void requestForce(int node) {
+        requestForce(node, IntStream.range(0, MOST_NODES).filter(other -> !running().contains(other)).boxed().toList());
     }
 
-    void order(int node, List<Integer> gone) {
-        io(() -> Consensus.forceQuorum(data(node), NUMBER, new ForceOrder(gone, false, null, MAP)));
+    void requestForce(int node, List<Integer> gone) {
+        io(() -> Consensus.forceQuorum(data(node), NUMBER, new ForceRequest(gone, false, null, MAP)));
     }
 
     Node node(int node) {
@@ -351,8 +351,8 @@ final class Group {
         }
     }
 
-    void awaitBenched(int node) {
-        await("the benching", () -> leaders().stream().anyMatch(leader -> status(leader).benched().contains(node)));
+    void awaitDeactivated(int node) {
+        await("the deactivation", () -> leaders().stream().anyMatch(leader -> status(leader).deactivated().contains(node)));
     }
 
     void awaitProblem(int node, String text) {

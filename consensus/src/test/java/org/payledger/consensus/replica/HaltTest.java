@@ -328,7 +328,7 @@ class HaltTest {
     }
 
     @Test
-    void aWitnessThatCannotBeWrittenStopsNothing() {
+    void aFreshnessMarkerThatCannotBeWrittenStopsNothing() {
         group.kill(0, 1, 2);
         group.hint.forEach(node -> group.machine(node).memory().failWrites(_ -> true));
         group.startAll();

@@ -22,7 +22,7 @@ class KeptLogTest {
     }
 
     @Test
-    void aVoterThatReturnsBeforeItIsBenchedCopiesNothing() {
+    void aVoterThatReturnsBeforeItIsDeactivatedCopiesNothing() {
         writeStretches(6);
         assertThat(copiesOnReturn()).isZero();
     }
@@ -42,16 +42,16 @@ class KeptLogTest {
             writeStretches(1);
             assertThat(mostKeptBytes()).isLessThan(9 * group.checkpointLogBytes);
         }
-        assertThat(group.status(group.leader()).benched()).isEmpty();
+        assertThat(group.status(group.leader()).deactivated()).isEmpty();
         assertThat(mostKeptBytes()).isLessThan(3 * group.checkpointLogBytes);
         assertThat(copiesOnReturn()).isOne();
     }
 
     @Test
-    void theLogThatWasKeptForAVoterGoesWhenItIsBenched() {
+    void theLogThatWasKeptForAVoterGoesWhenItIsDeactivated() {
         writeStretches(6);
         assertThat(mostKeptBytes()).isGreaterThan(5 * group.checkpointLogBytes);
-        group.runFor(group.benchAfter.toMillis());
+        group.runFor(group.deactivateAfter.toMillis());
         assertThat(mostKeptBytes()).isLessThan(3 * group.checkpointLogBytes);
     }
 

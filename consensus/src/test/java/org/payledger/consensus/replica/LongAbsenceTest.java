@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.payledger.consensus.core.RaftLog;
 import org.payledger.storage.files.Disk;
 
-/** A voter that has been benched for long catches up from the old log that the others have kept on their disks. */
+/** A voter that has been deactivated for long catches up from the old log that the others have kept on their disks. */
 class LongAbsenceTest {
     private static final int ENTRY_BYTES = 15 << 10;
 
@@ -27,7 +27,7 @@ class LongAbsenceTest {
         group.awaitAgreement();
         absent = group.followers().getFirst();
         group.losePower(absent);
-        group.awaitBenched(absent);
+        group.awaitDeactivated(absent);
         writeEntries(200, ENTRY_BYTES);
     }
 

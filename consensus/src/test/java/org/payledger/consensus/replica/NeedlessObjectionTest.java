@@ -5,25 +5,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Reasons for declining an order that no longer hold, or that no copy bears out. */
+/** Reasons for declining a force request that no longer hold, or that no copy bears out. */
 final class NeedlessObjectionTest {
     @Test
-    void aPeerTakesAnOrderAsSoonAsTheOneThatItAgreedToIsDeclined() {
+    void aPeerTakesAForceRequestAsSoonAsTheOneThatItAgreedToIsDeclined() {
         Group group = Group.started(3);
         group.runFor(1_000);
         group.lost = _ -> true;
         group.losePower(2);
         group.runFor(2_000);
-        group.order(0, List.of());
+        group.requestForce(0, List.of());
         group.awaitProblem(0, "do not answer");
 
-        group.order(1);
+        group.requestForce(1);
 
         assertThat(group.leader()).isEqualTo(1);
     }
 
     @Test
-    void aNodeThatWasStoppedJustBeforeTheOrderIsGone() {
+    void aNodeThatWasStoppedJustBeforeTheForceRequestIsGone() {
         Group group = Group.started(5);
         group.runFor(1_000);
         group.losePower(0, 1, 2, 3, 4);
@@ -31,7 +31,7 @@ final class NeedlessObjectionTest {
         group.runFor(2_000);
         group.kill(2);
 
-        group.order(0);
+        group.requestForce(0);
 
         assertThat(group.leader()).isZero();
     }
@@ -43,7 +43,7 @@ final class NeedlessObjectionTest {
         group.runFor(1_000);
         group.losePower(1, 2);
         group.runFor(2_000);
-        group.order(0);
+        group.requestForce(0);
         assertThat(group.leader()).isZero();
         group.start(1);
         group.await("the news", () -> group.status(1).forcedQuorums() == 1);
@@ -52,7 +52,7 @@ final class NeedlessObjectionTest {
         group.start(2);
         group.runFor(2_000);
 
-        group.order(2);
+        group.requestForce(2);
 
         assertThat(group.leader()).isEqualTo(2);
     }

@@ -15,7 +15,7 @@ import org.payledger.consensus.core.Trust;
 import org.payledger.net.Service;
 import org.payledger.storage.files.Disk;
 
-/** An order to force a quorum is declined while any node may run, or may hold more of the log. */
+/** A request to force a quorum is declined while any node may run, or may hold more of the log. */
 class ObjectionTest {
     /** Node 2 is stopped and lacks entries, which 0 and 1 hold. */
     private static Group withLaggard() {
@@ -26,10 +26,10 @@ class ObjectionTest {
         return group;
     }
 
-    private static void orderOnLaggard(Group group) {
+    private static void requestForceOnLaggard(Group group) {
         group.start(2);
         group.runFor(2_000);
-        group.order(2, List.of(0));
+        group.requestForce(2, List.of(0));
         group.assertNoLeader();
     }
 
@@ -42,7 +42,7 @@ class ObjectionTest {
         group.losePower(0);
         // It now fails as it opens its files, too.
         group.machine(1).disk().failReads(() -> true);
-        orderOnLaggard(group);
+        requestForceOnLaggard(group);
         group.awaitProblem(2, "node 1 has files that it cannot use (its disk failed");
 
         group.machine(1).disk().failWrites(_ -> false);
@@ -58,11 +58,11 @@ class ObjectionTest {
         group.hurt.add(1);
         Group.flipBit(Disk.list(group.directory(1).log()).getFirst(), 40);
         group.start(1);
-        orderOnLaggard(group);
+        requestForceOnLaggard(group);
         group.awaitProblem(2, "node 1 has files that it cannot use");
 
         group.kill(1);
-        group.order(2);
+        group.requestForce(2);
         assertThat(group.leader()).isEqualTo(2);
     }
 
@@ -72,7 +72,7 @@ class ObjectionTest {
         group.losePower(0, 1);
         group.directory(1).renew(1, Lineage.FIRST, 1);
         group.start(1);
-        orderOnLaggard(group);
+        requestForceOnLaggard(group);
         group.awaitProblem(2, "it was being rebuilt");
     }
 
@@ -81,7 +81,7 @@ class ObjectionTest {
         Group group = withLaggard();
         group.losePower(0, 1);
         group.startWithoutReplica(1);
-        orderOnLaggard(group);
+        requestForceOnLaggard(group);
         group.runFor(110_000);
         group.awaitProblem(2, "node 1 has not yet opened its files");
     }
@@ -93,7 +93,7 @@ class ObjectionTest {
         group.machine(1).start(1);
         group.start(2);
         group.runFor(2_000);
-        group.order(2, List.of(0, 1));
+        group.requestForce(2, List.of(0, 1));
         group.assertNoLeader();
     }
 
@@ -103,7 +103,7 @@ class ObjectionTest {
         group.losePower(0, 1);
         group.machine(1).start(1).network().serve(Service.RECOVERY,
                 (_, _, responder) -> responder.reply(Wire.ANSWERS.encode(Request.Answer.HAS_NOTHING)));
-        orderOnLaggard(group);
+        requestForceOnLaggard(group);
         group.awaitProblem(2, "cannot tell an empty disk from a halted replica");
     }
 
@@ -118,7 +118,7 @@ class ObjectionTest {
         group.start(0);
         group.start(1);
         group.runFor(2_000);
-        group.order(0, List.of(2, 3, 4));
+        group.requestForce(0, List.of(2, 3, 4));
         group.assertNoLeader();
         group.awaitProblem(0, "node 1 still hears node 2");
     }
@@ -126,17 +126,17 @@ class ObjectionTest {
     @Test
     void peersThatHaveAgreedAndAreThenCutOffAreNotOverruled() {
         Group group = Group.started(3);
-        int ordered = group.followers().getFirst();
+        int requested = group.followers().getFirst();
         group.lost = _ -> true;
         group.runFor(2_000);
-        group.order(ordered, List.of());
+        group.requestForce(requested, List.of());
         group.runFor(1_500);
-        group.hint.stream().filter(node -> node != ordered)
-                .forEach(node -> group.simulation.network().cut(ordered, node));
+        group.hint.stream().filter(node -> node != requested)
+                .forEach(node -> group.simulation.network().cut(requested, node));
         group.lost = _ -> false;
         group.write(3);
         group.runFor(20_000);
-        assertThat(group.status(ordered).forcedQuorums()).isZero();
+        assertThat(group.status(requested).forcedQuorums()).isZero();
     }
 
     @Test
@@ -144,8 +144,8 @@ class ObjectionTest {
         Group group = Group.started(3);
         group.lost = _ -> true;
         group.runFor(2_000);
-        group.order(0, List.of());
-        group.await("the order", () -> group.status(0).forcedQuorums() == 1);
+        group.requestForce(0, List.of());
+        group.await("the force request", () -> group.status(0).forcedQuorums() == 1);
         group.simulation.network().cut(0, 1);
         group.simulation.network().cut(0, 2);
         group.lost = _ -> false;
@@ -154,12 +154,12 @@ class ObjectionTest {
     }
 
     @Test
-    void anOrderThatIsDeclinedCostsNoPeerItsVote() {
+    void aForceRequestThatIsDeclinedCostsNoPeerItsVote() {
         Group group = Group.started(3);
         group.lost = _ -> true;
         group.simulation.network().cut(0, 2);
         group.runFor(2_000);
-        group.order(0, List.of());
+        group.requestForce(0, List.of());
         group.awaitProblem(0, "the nodes [2] do not answer");
         assertThat(Objects.requireNonNull(group.raft(1)).trust()).isEqualTo(Trust.SURE);
     }
@@ -184,7 +184,7 @@ class ObjectionTest {
         if (cutOff) group.bystanders.forEach(node -> group.simulation.network().cut(0, node));
         group.start(0);
         group.runFor(2_000);
-        group.order(0, List.of(1, 2));
+        group.requestForce(0, List.of(1, 2));
         group.awaitProblem(0, cutOff ? "the nodes [3, 4, 5] do not answer" : "knows a leader");
     }
 
@@ -202,12 +202,12 @@ class ObjectionTest {
         group.lost = _ -> true;
         group.start(0);
         group.runFor(2_000);
-        group.order(0, List.of(1, 2));
+        group.requestForce(0, List.of(1, 2));
         group.assertNoLeader();
         group.awaitProblem(0, "node 3 has more");
 
         group.kill(3);
-        group.order(0, List.of(1, 2));
+        group.requestForce(0, List.of(1, 2));
         assertThat(group.leader()).isZero();
     }
 
@@ -218,19 +218,19 @@ class ObjectionTest {
         group.hintIsCertain = true;
         group.losePower(1, 2);
         group.runFor(2_000);
-        group.order(0, List.of(1, 2));
+        group.requestForce(0, List.of(1, 2));
         assertThat(group.leader()).isZero();
     }
 
     @Test
-    void anOrderWaitsWhileANodeKnowsOfOthers() {
+    void aForceRequestWaitsWhileANodeKnowsOfOthers() {
         Group group = Group.started(3);
         group.bystanders.add(3);
         group.betterInformed.add(3);
         group.startWithoutReplica(3);
         group.losePower(1, 2);
         group.runFor(2_000);
-        group.order(0, List.of(1, 2));
+        group.requestForce(0, List.of(1, 2));
         group.assertNoLeader();
         group.betterInformed.add(0);
         assertThat(group.leader()).isZero();

@@ -20,13 +20,13 @@ class OfferTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void noLogIsKeptForABenchedFollowerThatCopiesNothing(boolean killed) {
+    void noLogIsKeptForADeactivatedFollowerThatCopiesNothing(boolean killed) {
         int absent = group.followers().getFirst();
         int leader = group.leader();
         if (killed) group.kill(absent);
         else
             group.lost = letter -> letter.from() == absent || letter.to() == absent;
-        group.awaitBenched(absent);
+        group.awaitDeactivated(absent);
         for (int i = 0; i < 100; i++) {
             assertThat(group.await(group.propose(leader, 4 << 10))).isTrue();
             group.runFor(100);

@@ -220,7 +220,7 @@ class ReplicationTest {
         int laggard = group.followers().getFirst();
         group.await(group.replica(laggard).checkpoint());
         group.kill(laggard);
-        group.awaitBenched(laggard);
+        group.awaitDeactivated(laggard);
         for (int round = 0; round < 3; round++) {
             group.write(Diary.LINES_PER_FILE);
             group.await(group.replica(group.leader()).checkpoint());
@@ -266,7 +266,7 @@ class ReplicationTest {
         int leader = group.leader();
         int laggard = group.followers().getFirst();
         group.kill(laggard);
-        group.awaitBenched(laggard);
+        group.awaitDeactivated(laggard);
         for (int round = 0; round < 2; round++) {
             group.write(3);
             group.await(group.replica(leader).checkpoint());

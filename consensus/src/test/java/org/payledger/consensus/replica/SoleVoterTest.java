@@ -20,7 +20,7 @@ class SoleVoterTest {
         group.machine(1).disk().erase();
         group.machine(2).disk().erase();
         group.runFor(2_000);
-        group.order(0);
+        group.requestForce(0);
         group.write(1);
     }
 
@@ -97,11 +97,11 @@ class SoleVoterTest {
     }
 
     @Test
-    void afterARebootASoleVoterGoesOnByANewOrder() {
+    void afterARebootASoleVoterGoesOnByANewForceRequest() {
         group.losePower(0);
         group.start(0);
         group.assertNoLeader();
-        group.order(0);
+        group.requestForce(0);
         group.write(1);
         assertThat(group.node(0).diary().lines()).hasSize(5);
     }

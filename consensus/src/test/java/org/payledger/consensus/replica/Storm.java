@@ -40,7 +40,7 @@ final class Storm {
     /** The nodes whose files may hold damage that nobody has noticed yet. They count as forgetful for good. */
     private final Set<Integer> rotten = new TreeSet<>();
     private final Map<Integer, List<Snapshot>> disks = new TreeMap<>();
-    private final Map<Integer, List<Snapshot>> witnesses = new TreeMap<>();
+    private final Map<Integer, List<Snapshot>> freshnessMarkers = new TreeMap<>();
     private final List<Asked> unanswered = new ArrayList<>();
     private final Set<SimulatedProcess> closing = new HashSet<>();
     private CompletableFuture<?> change = CompletableFuture.completedFuture(null);
@@ -54,7 +54,7 @@ final class Storm {
         group.thrifty = random.nextBoolean();
         group.hastened = random.nextInt(3);
         group.checkpointLogBytes = 32L << (10 + random.nextInt(5));
-        if (random.nextBoolean()) group.benchAfter = Duration.ofMillis(random.nextInt(1, 1_000));
+        if (random.nextBoolean()) group.deactivateAfter = Duration.ofMillis(random.nextInt(1, 1_000));
     }
 
     /** Lets the nodes keep old log for each other, from a few stretches to more than a storm writes. */
@@ -152,7 +152,7 @@ final class Storm {
         boolean runs = group.running().contains(node);
         if (runs) {
             disks.computeIfAbsent(node, _ -> new ArrayList<>()).add(machine.disk().snapshot());
-            witnesses.computeIfAbsent(node, _ -> new ArrayList<>()).add(machine.memory().snapshot());
+            freshnessMarkers.computeIfAbsent(node, _ -> new ArrayList<>()).add(machine.memory().snapshot());
         }
         switch (random.nextInt(runs ? 24 : 16)) {
             case 0 -> machine.kill();
@@ -229,12 +229,12 @@ final class Storm {
             }
             case 4 -> {
                 machine.disk().restore(old.get(copy));
-                machine.memory().restore(Objects.requireNonNull(witnesses.get(node)).get(copy));
+                machine.memory().restore(Objects.requireNonNull(freshnessMarkers.get(node)).get(copy));
             }
             default -> {
                 machine.disk().restore(old.get(copy));
-                machine.memory().rewind(Objects.requireNonNull(witnesses.get(node)).get(copy));
-                // Far enough that no clock which was set back makes the witness young again.
+                machine.memory().rewind(Objects.requireNonNull(freshnessMarkers.get(node)).get(copy));
+                // Far enough that no clock which was set back makes the freshness marker young again.
                 machine.shiftClock(Duration.ofHours(1));
             }
         }
@@ -246,7 +246,7 @@ final class Storm {
         if (!group.hint.contains(node)) group.hint.set(random.nextInt(size), node);
     }
 
-    /** Loses a majority, orders every survivor to go on, and then lets the lost nodes return. */
+    /** Loses a majority, asks every survivor to go on, and then lets the lost nodes return. */
     private void forceQuorum() {
         List<Integer> survivors = new ArrayList<>(group.hint);
         while (survivors.size() > size / 2)
@@ -254,7 +254,7 @@ final class Storm {
         IntStream.range(0, machines).filter(node -> !survivors.contains(node)).forEach(group::losePower);
         // Long enough for the last messages of the lost nodes to arrive.
         group.runFor(12_000);
-        survivors.forEach(group::order);
+        survivors.forEach(group::requestForce);
         group.write(3);
         assertThat(survivors.stream().map(node -> group.node(node).replica().run()).filter(Objects::nonNull)
                 .map(run -> Objects.requireNonNull(run).lineage).filter(lineage -> lineage.forcedQuorums() > 0)

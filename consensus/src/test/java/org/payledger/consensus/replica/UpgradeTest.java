@@ -64,13 +64,13 @@ class UpgradeTest {
     }
 
     @Test
-    void anOrderThatIsObeyedFinalizesTheUpgrade() throws IOException {
+    void aForceRequestThatIsObeyedFinalizesTheUpgrade() throws IOException {
         founder(0, 2).lines(2, "a", "b", "c").write();
         group.unfinalized = true;
         group.hint.addAll(FOUNDERS);
         group.start(0);
         group.assertNoLeader();
-        group.order(0);
+        group.requestForce(0);
         group.awaitAgreement();
         assertThat(group.unfinalized).isFalse();
     }

@@ -10,7 +10,7 @@ import org.payledger.codec.Exact;
 import org.payledger.ledger.model.Act;
 import org.payledger.ledger.model.Checks;
 import org.payledger.ledger.model.Ids;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.server.api.Times;
@@ -128,9 +128,9 @@ final class LedgerBuilder implements AutoCloseable {
         var lines = new Encoder(256);
         for (OldRecord record : records) {
             if (record.made == null || !(record.body instanceof OldRecord.Body.Request request)) continue;
-            String id = ids.format(switch (request.order()) {
-                case Order.Payment _,Order.Sale _ -> Ids.PAYMENT;
-                case Order.Transfer _ -> Ids.TRANSFER;
+            String id = ids.format(switch (request.operation()) {
+                case Operation.Payment _,Operation.Sale _ -> Ids.PAYMENT;
+                case Operation.Transfer _ -> Ids.TRANSFER;
                 default -> Ids.OTHER;
             }, record.made);
             byte[] line = Json

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Codec;
 import org.payledger.codec.Encoder;
-import org.payledger.ledger.gateway.orders.KeyedRequests;
+import org.payledger.ledger.gateway.operations.KeyedRequests;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.Accounts;
 import org.payledger.ledger.model.Checks;
@@ -27,7 +27,7 @@ import org.payledger.ledger.model.Ids;
 import org.payledger.ledger.model.IfShort;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Notice;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.server.api.Bodies;
 import org.payledger.server.api.Notification;
@@ -53,7 +53,7 @@ final class LineParser {
     private static final long LARGEST_NUMBER = 999_999_999_999_999_999L;
     private static final Codec<AccountDefinition> DEFINITIONS = Codec.of(AccountDefinition.class);
     private static final Codec<Notice> NOTICES = Codec.of(Notice.class);
-    private static final Codec<Order> ORDERS = Codec.of(Order.class);
+    private static final Codec<Operation> OPERATIONS = Codec.of(Operation.class);
 
     private final SlotMap slots;
     private final Ids ids;
@@ -148,7 +148,7 @@ final class LineParser {
             case "notification" -> notification(given);
             case "answered" -> answered(given.only("code"));
             default ->
-                request(Bodies.order(kind, given, ids), fields.has("awaits") ? Bodies.id(fields, "awaits") : null);
+                request(Bodies.operation(kind, given, ids), fields.has("awaits") ? Bodies.id(fields, "awaits") : null);
         };
     }
 
@@ -171,13 +171,13 @@ final class LineParser {
         return new Body.Answered(given.has("code") ? Bodies.refusal(given, "code") : null);
     }
 
-    private Body request(Order order, @Nullable String awaits) {
-        if (order instanceof Order.Transfer transfer && transfer.ifShort() == IfShort.MOVE_LESS)
+    private Body request(Operation operation, @Nullable String awaits) {
+        if (operation instanceof Operation.Transfer transfer && transfer.ifShort() == IfShort.MOVE_LESS)
             throw Problem.invalid("'transfer.up_to' is not imported: give the amount that was moved");
-        byte[] encoded = ORDERS.encode(order);
+        byte[] encoded = OPERATIONS.encode(operation);
         contents.writeBytes(encoded);
         contents.writeString(Objects.requireNonNullElse(awaits, ""));
-        return new Body.Request(order, order.subject() == null ? Fingerprints.of(sha256, order, encoded) : null,
+        return new Body.Request(operation, operation.subject() == null ? Fingerprints.of(sha256, operation, encoded) : null,
                 awaits);
     }
 
@@ -189,15 +189,15 @@ final class LineParser {
                 record.shard = homeOf(definition.id());
                 if (definition.openingBalance() > 0) batch.builtIns.add(Accounts.funding(definition.currency()));
             }
-            case Body.Request(Order order, _, _) when record.subject == null -> {
-                String payer = KeyedRequests.payerOf(order);
+            case Body.Request(Operation operation, _, _) when record.subject == null -> {
+                String payer = KeyedRequests.payerOf(operation);
                 record.shard = payer != null
                         ? homeOf(payer)
                         : slots.shardOf(
                                 record.key != null ? record.key.slot() : KeyHash.untaggedSlot(record.id.hash()));
-                named = order.accounts();
-                if (order instanceof Order.Payment payment) addBuiltIns(batch, payment.currency(), null);
-                if (order instanceof Order.Sale sale) addBuiltIns(batch, sale.currency(), sale.processor());
+                named = operation.accounts();
+                if (operation instanceof Operation.Payment payment) addBuiltIns(batch, payment.currency(), null);
+                if (operation instanceof Operation.Sale sale) addBuiltIns(batch, sale.currency(), sale.processor());
             }
             case Body.Answered _ -> record.shard = slots.shardOf(Objects.requireNonNull(record.key).slot());
             case Body.Request _,Body.Notification _ -> {
@@ -236,8 +236,8 @@ final class LineParser {
 
     private static List<Amount> entries(Fields given) {
         List<String> names = given.names();
-        if (names.size() > Order.Legs.MAX)
-            throw Problem.invalid("'entries' may name at most " + Order.Legs.MAX + " accounts");
+        if (names.size() > Operation.Legs.MAX)
+            throw Problem.invalid("'entries' may name at most " + Operation.Legs.MAX + " accounts");
         Set<String> seen = new HashSet<>();
         List<Amount> entries = new ArrayList<>();
         for (String name : names) {

@@ -8,7 +8,7 @@ import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Notice;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.TransactionId;
 
@@ -22,10 +22,10 @@ final class OldRecord {
         record Account(AccountDefinition definition) implements Body {}
 
         /**
-         * @param fingerprint null if the order has a subject, whose new id is part of it
+         * @param fingerprint null if the operation has a subject, whose new id is part of it
          * @param awaits the charge of a payment that is still unconfirmed
          */
-        record Request(Order order, @Nullable Digest fingerprint, @Nullable String awaits) implements Body {}
+        record Request(Operation operation, @Nullable Digest fingerprint, @Nullable String awaits) implements Body {}
 
         record Notification(Notice notice) implements Body {}
 

@@ -24,7 +24,7 @@ import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Leg;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Notice;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.SlotMap;
@@ -83,7 +83,7 @@ final class ShardBuilder {
     }
 
     /**
-     * Claims its keys and runs its records, each at its time.
+     * Reserves its keys and runs its records, each at its time.
      *
      * @param records the batch's, without repeats
      * @return how many accounts it has created
@@ -97,15 +97,15 @@ final class ShardBuilder {
             // A read of the past does not find an account from before its home was made.
             builtIns.forEach(shard.accounts::provide);
             for (OldRecord record : records) {
-                boolean claims = record.key != null && slots.shardOf(record.key.slot()) == number;
-                if (record.shard != number && !claims) continue;
+                boolean reservations = record.key != null && slots.shardOf(record.key.slot()) == number;
+                if (record.shard != number && !reservations) continue;
                 TransactionId subject = record.about == null ? null : record.about.join();
                 // The shard that could not run the subject reports an earlier line.
                 if (record.about != null && subject == null) break;
                 shard.moveTo(record.time);
                 if (record.shard == number) created += run(record, subject) ? 1 : 0;
                 else
-                    claim(record, fingerprintOf((Body.Request) record.body, subject));
+                    reserve(record, fingerprintOf((Body.Request) record.body, subject));
                 if (record.shard == number && record.awaited != null) record.awaited.complete(record.made);
             }
         } finally {
@@ -199,7 +199,7 @@ final class ShardBuilder {
                         .replayed();
             }
             case Body.Answered(Refusal refusal) -> {
-                claim(record, record.contents);
+                reserve(record, record.contents);
                 if (refusal != null) shard.refuse(Objects.requireNonNull(record.key), refusal);
             }
             case Body.Notification(Notice notice) -> {
@@ -209,12 +209,12 @@ final class ShardBuilder {
                 if (!(reply instanceof Reply.Contradicted)) expect(record, reply, Reply.Ok.class);
             }
             case Body.Request request -> {
-                Order order = subject == null ? request.order() : request.order().about(subject);
+                Operation operation = subject == null ? request.operation() : request.operation().about(subject);
                 TransactionId made = execute(record, record.key != null ? record.key : ownKey(record.id.hash()),
-                        fingerprintOf(request, subject), order);
+                        fingerprintOf(request, subject), operation);
                 record.made = made;
                 if (request.awaits() != null) shard.awaits(made, request.awaits());
-                if (order instanceof Order.Payment || (order instanceof Order.Sale sale && sale.processor() == null))
+                if (operation instanceof Operation.Payment || (operation instanceof Operation.Sale sale && sale.processor() == null))
                     expect(record, send(record, new Command.Deliver(made, SUCCEEDED, List.of())), Reply.Ok.class);
             }
         }
@@ -227,22 +227,22 @@ final class ShardBuilder {
     private Digest fingerprintOf(Body.Request request, @Nullable TransactionId subject) {
         return subject == null
                 ? Objects.requireNonNull(request.fingerprint())
-                : Fingerprints.of(sha256, request.order().about(subject));
+                : Fingerprints.of(sha256, request.operation().about(subject));
     }
 
-    private void claim(OldRecord record, Digest fingerprint) {
+    private void reserve(OldRecord record, Digest fingerprint) {
         Reply reply = shard
-                .apply(new Command.ClaimKey(Objects.requireNonNull(record.key), fingerprint, record.shard, null));
-        if (expect(record, reply, Reply.Claimed.class).time() != record.time) throw usedTwice(record);
+                .apply(new Command.ReserveKey(Objects.requireNonNull(record.key), fingerprint, record.shard, null));
+        if (expect(record, reply, Reply.Reserved.class).time() != record.time) throw usedTwice(record);
     }
 
-    /** Another shard claims a key that is not this one's, at the same time. */
-    private TransactionId execute(OldRecord record, KeyHash key, Digest fingerprint, Order order) {
-        boolean claims = slots.shardOf(key.slot()) == number;
-        Reply reply = claims ? shard.apply(new Command.ClaimKey(key, fingerprint, number, order)) : null;
-        if (reply instanceof Reply.Claimed claimed && claimed.time() != record.time) throw usedTwice(record);
-        if (reply == null || reply instanceof Reply.Claimed)
-            reply = send(record, new Command.Execute(key, record.time, order, List.of(), List.of()));
+    /** Another shard reserves a key that is not this one's, at the same time. */
+    private TransactionId execute(OldRecord record, KeyHash key, Digest fingerprint, Operation operation) {
+        boolean reservations = slots.shardOf(key.slot()) == number;
+        Reply reply = reservations ? shard.apply(new Command.ReserveKey(key, fingerprint, number, operation)) : null;
+        if (reply instanceof Reply.Reserved reserved && reserved.time() != record.time) throw usedTwice(record);
+        if (reply == null || reply instanceof Reply.Reserved)
+            reply = send(record, new Command.Execute(key, record.time, operation, List.of(), List.of()));
         return switch (reply) {
             case Reply.Paid paid -> TransactionId.of(number, paid.position(), record.time, key.prefix());
             case Reply.Posted(Recorded recorded, boolean replayed) when !replayed -> recorded.id();
@@ -292,15 +292,15 @@ final class ShardBuilder {
                 throw record.bad("'entries' may not differ from this ledger's in " + leg.account() + ", and differ by "
                         + leg.amount());
         }
-        Order order;
+        Operation operation;
         try {
-            order = new Order.Legs(List.copyOf(left.values()),
+            operation = new Operation.Legs(List.copyOf(left.values()),
                     new Metadata(List.of(new Metadata.Label(DIFFERENCE_LABEL, record.id.text()))));
         } catch (IllegalArgumentException e) {
             throw record.bad("the difference between 'entries' and this ledger's cannot be posted: " + e.getMessage());
         }
         Digest hash = record.id.hash();
-        execute(record, ownKey(new Digest(~hash.high(), hash.low())), Fingerprints.of(sha256, order), order);
+        execute(record, ownKey(new Digest(~hash.high(), hash.low())), Fingerprints.of(sha256, operation), operation);
     }
 
     /** The audit needs a key for every transaction. This one is on this shard, and no caller can send it. */

@@ -44,10 +44,10 @@ import org.payledger.ledger.gateway.moves.SlotMover;
 import org.payledger.ledger.gateway.notices.ChargeStore;
 import org.payledger.ledger.gateway.notices.Delivery;
 import org.payledger.ledger.gateway.notices.Notices;
-import org.payledger.ledger.gateway.orders.FutureOutcome;
-import org.payledger.ledger.gateway.orders.KeyedRequests;
-import org.payledger.ledger.gateway.orders.OperatorsWord;
-import org.payledger.ledger.gateway.orders.Submitter;
+import org.payledger.ledger.gateway.operations.FutureOutcome;
+import org.payledger.ledger.gateway.operations.KeyedRequests;
+import org.payledger.ledger.gateway.operations.OperatorsWord;
+import org.payledger.ledger.gateway.operations.Submitter;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.Act;
 import org.payledger.ledger.model.Actor;
@@ -57,7 +57,7 @@ import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Ids;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Notice;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Register;
@@ -185,17 +185,17 @@ public final class Gateway {
         return new Creation(calls, fetcher, definition, actor).start();
     }
 
-    /** Executes an order at most once for its key. A replay gives the same transaction or refusal. */
-    public CompletableFuture<Outcome<Recorded>> submit(String key, Order order) {
-        return submit(key, order, PrerequisiteFetcher.ALWAYS);
+    /** Executes an operation at most once for its key. A replay gives the same transaction or refusal. */
+    public CompletableFuture<Outcome<Recorded>> submit(String key, Operation operation) {
+        return submit(key, operation, PrerequisiteFetcher.ALWAYS);
     }
 
     /**
-     * @param wanted whether the caller still waits; if not, an order that meets contention is left undecided
+     * @param wanted whether the caller still waits; if not, an operation that meets contention is left undecided
      */
-    public CompletableFuture<Outcome<Recorded>> submit(String key, Order order, BooleanSupplier wanted) {
+    public CompletableFuture<Outcome<Recorded>> submit(String key, Operation operation, BooleanSupplier wanted) {
         FutureOutcome outcome = new FutureOutcome(wanted, Actor.NONE);
-        keyed.submit(key, order, outcome, false);
+        keyed.submit(key, operation, outcome, false);
         return outcome;
     }
 
@@ -203,8 +203,8 @@ public final class Gateway {
      * The same with no future, for those that serve many callers. A retry joins the attempt that it repeats, so a caller
      * who gives up too soon adds no work. The submitter is never called inline.
      */
-    public void submit(String key, Order order, Submitter submitter) {
-        keyed.submit(key, order, submitter, true);
+    public void submit(String key, Operation operation, Submitter submitter) {
+        keyed.submit(key, operation, submitter, true);
     }
 
     public CompletableFuture<Delivery> notify(TransactionId payment, Fact fact) {
@@ -262,7 +262,7 @@ public final class Gateway {
         return lostIds.find(id);
     }
 
-    /** What came of a key, of whatever kind of order; empty if nothing has yet. */
+    /** What came of a key, of whatever kind of operation; empty if nothing has yet. */
     public CompletableFuture<Optional<Outcome<Tracked>>> findByKey(String key) {
         return keyed.find(key);
     }

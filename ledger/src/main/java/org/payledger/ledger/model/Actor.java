@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Fixed;
 
 /**
- * The API key that asked for something, as the digits of its id. It travels beside an order and is no part of its fingerprint, so
+ * The API key that asked for something, as the digits of its id. It travels beside an operation and is no part of its fingerprint, so
  * another key's retry is a replay. Code that makes no objects passes the number alone.
  */
 public record Actor(@Fixed long number) {

@@ -118,7 +118,7 @@ public sealed interface Cause {
         }
     }
 
-    /** No entries: a hold moves no money. It reserves spending rights, unless it is a card's. See {@link Order.Hold}. */
+    /** No entries: a hold moves no money. It reserves spending rights, unless it is a card's. See {@link Operation.Hold}. */
     @Tag(7)
     record Hold(String customer, String merchant, long amount, String currency, long expires, Metadata metadata,
             @Since(6) @Nullable String processor) implements Cause {

@@ -3,18 +3,18 @@ package org.payledger.ledger.model;
 import java.security.MessageDigest;
 import org.payledger.codec.Codec;
 
-/** What binds a key to its order. */
+/** What binds a key to its operation. */
 public final class Fingerprints {
-    private static final Codec<Order> ORDERS = Codec.of(Order.class);
+    private static final Codec<Operation> OPERATIONS = Codec.of(Operation.class);
 
     private Fingerprints() {}
 
-    public static Digest of(MessageDigest sha256, Order order) {
-        return Digest.of(sha256, ORDERS.encode(order.asFirstSent()));
+    public static Digest of(MessageDigest sha256, Operation operation) {
+        return Digest.of(sha256, OPERATIONS.encode(operation.asFirstSent()));
     }
 
-    /** The same, for a caller that has the order's encoding. */
-    public static Digest of(MessageDigest sha256, Order order, byte[] encoded) {
-        return order.asFirstSent().equals(order) ? Digest.of(sha256, encoded) : of(sha256, order);
+    /** The same, for a caller that has the operation's encoding. */
+    public static Digest of(MessageDigest sha256, Operation operation, byte[] encoded) {
+        return operation.asFirstSent().equals(operation) ? Digest.of(sha256, encoded) : of(sha256, operation);
     }
 }

@@ -1,6 +1,6 @@
 package org.payledger.ledger.model;
 
-/** What an order does if an account has too little, if that is not its usual way. They are stored by ordinal. */
+/** What an operation does if an account has too little, if that is not its usual way. They are stored by ordinal. */
 public enum IfShort {
     /** The account borrows what it lacks from {@code owed:}. */
     OWE,

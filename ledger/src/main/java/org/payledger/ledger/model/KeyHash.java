@@ -8,7 +8,7 @@ public record KeyHash(int slot, Digest digest) {
     /** The {@link #prefix} of a transaction that has no key, or that a release before 0.4.0 made. */
     public static final long NO_PREFIX = 0;
 
-    /** Stands for the slot of a key whose claim was rebuilt from a result that does not tell its tag. */
+    /** Stands for the slot of a key whose reservation was rebuilt from a result that does not tell its tag. */
     public static final int UNKNOWN_SLOT = SlotMap.SLOTS;
     private static final int SLOT_BITS = Integer.numberOfTrailingZeros(SlotMap.SLOTS);
 
@@ -20,7 +20,7 @@ public record KeyHash(int slot, Digest digest) {
         return new KeyHash(slot, digest);
     }
 
-    /** The slot and the first 50 bits of the digest, which are enough to find the key's claim. */
+    /** The slot and the first 50 bits of the digest, which are enough to find the key's reservation. */
     public long prefix() {
         return prefix(slot, digest.high());
     }

@@ -4,7 +4,7 @@ package org.payledger.ledger.model;
  * What every replica and gateway of one ledger must agree on. It is fixed when the ledger is made.
  *
  * @param ledgerId random; makes ids from other ledgers invalid
- * @param windowMicros how long after its claim a key may first be executed, and how long an early fact waits
+ * @param windowMicros how long after its reserve a key may first be executed, and how long an early fact waits
  * @param retentionMicros how long after that a key is kept, or {@link #FOR_EVER}
  * @param pendingMicros how long a payment may stay pending before it is a case
  * @param idleMicros how long a sub-account may go without an entry before it is retired
@@ -26,8 +26,8 @@ public record LedgerRules(long ledgerId, long windowMicros, long retentionMicros
     }
 
     /**
-     * How long after its claim a key is known. The window is counted twice: once for a late first execution, and once
-     * as the allowance for skew between the clocks of the claiming and executing shards.
+     * How long after its reserve a key is known. The window is counted twice: once for a late first execution, and once
+     * as the allowance for skew between the clocks of the reserving and executing shards.
      */
     public long keyLifeMicros() {
         return 2 * windowMicros + retentionMicros;

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param confirmed whether a wallet payment is made together with its success
  */
 public record PaymentFlags(boolean keepFee, boolean confirmed) {
-    /** Null if neither is set, so that the order keeps the bytes that it always had. */
+    /** Null if neither is set, so that the operation keeps the bytes that it always had. */
     public static @Nullable PaymentFlags of(boolean keepFee, boolean confirmed) {
         return keepFee || confirmed ? new PaymentFlags(keepFee, confirmed) : null;
     }

@@ -28,13 +28,13 @@ public record PaymentTerms(@Nullable String processor, @Nullable String customer
         this(null, customer, List.of(new Split(merchant, amount, fee)), false, currency);
     }
 
-    public static PaymentTerms of(Order.Payment order) {
-        return new PaymentTerms(order.customer(), order.merchant(), order.amount(), order.fee(), order.currency());
+    public static PaymentTerms of(Operation.Payment operation) {
+        return new PaymentTerms(operation.customer(), operation.merchant(), operation.amount(), operation.fee(), operation.currency());
     }
 
-    public static PaymentTerms of(Order.Sale order) {
-        return new PaymentTerms(order.processor(), order.customer(), order.splits(), order.itemized(), order.currency(),
-                order.flags());
+    public static PaymentTerms of(Operation.Sale operation) {
+        return new PaymentTerms(operation.processor(), operation.customer(), operation.splits(), operation.itemized(), operation.currency(),
+                operation.flags());
     }
 
     /** Reads the terms from a payment's record. */
@@ -59,11 +59,11 @@ public record PaymentTerms(@Nullable String processor, @Nullable String customer
                 cause.flags());
     }
 
-    /** The one order that asks for these terms, so that equal requests have equal fingerprints. */
-    public Order order(Metadata metadata) {
+    /** The one operation that asks for these terms, so that equal requests have equal fingerprints. */
+    public Operation operation(Metadata metadata) {
         return processor == null && !itemized && metadata.reference() == null && flags == null
-                ? new Order.Payment(payer(), splits.getFirst().merchant(), amount(), fee(), currency, metadata)
-                : new Order.Sale(splits, itemized, processor, customer, currency, metadata, flags);
+                ? new Operation.Payment(payer(), splits.getFirst().merchant(), amount(), fee(), currency, metadata)
+                : new Operation.Sale(splits, itemized, processor, customer, currency, metadata, flags);
     }
 
     /** The account that the money comes from. */

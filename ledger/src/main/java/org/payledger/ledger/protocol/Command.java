@@ -14,28 +14,28 @@ import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Notice;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.SearchBy;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.model.Turnover;
 
 /** A change to one shard, made through its log. Each is safe to apply again, at any later time. */
 public sealed interface Command {
-    /** Step 1, on the key's shard. With an order, it also tries step 2 if the claim names this shard. */
+    /** Step 1, on the key's shard. With an operation, it also tries step 2 if the reservation names this shard. */
     @Tag(1)
-    record ClaimKey(KeyHash key, Digest fingerprint, int shard, @Nullable Order order,
+    record ReserveKey(KeyHash key, Digest fingerprint, int shard, @Nullable Operation operation,
             @Since(Actor.SINCE) @Nullable Actor actor) implements Command {
-        public ClaimKey(KeyHash key, Digest fingerprint, int shard, @Nullable Order order) {
-            this(key, fingerprint, shard, order, null);
+        public ReserveKey(KeyHash key, Digest fingerprint, int shard, @Nullable Operation operation) {
+            this(key, fingerprint, shard, operation, null);
         }
     }
 
-    /** Step 2, on the shard that the claim names. Only old logs have {@code early} facts, once parked under the key. */
+    /** Step 2, on the shard that the reservation names. Only old logs have {@code early} facts, once parked under the key. */
     @Tag(2)
-    record Execute(KeyHash key, long claimTime, Order order, List<Fact> early,
+    record Execute(KeyHash key, long reservationTime, Operation operation, List<Fact> early,
             List<Evidence> evidence, @Since(Actor.SINCE) @Nullable Actor actor) implements Command {
-        public Execute(KeyHash key, long claimTime, Order order, List<Fact> early, List<Evidence> evidence) {
-            this(key, claimTime, order, early, evidence, null);
+        public Execute(KeyHash key, long reservationTime, Operation operation, List<Fact> early, List<Evidence> evidence) {
+            this(key, reservationTime, operation, early, evidence, null);
         }
     }
 
@@ -53,7 +53,7 @@ public sealed interface Command {
 
     /** In old logs only: see {@link DeliverByKey}. */
     @Tag(5)
-    record NotifyKey(String key, long claimTime, Fact fact, List<Evidence> evidence) implements Command {}
+    record NotifyKey(String key, long reservationTime, Fact fact, List<Evidence> evidence) implements Command {}
 
     /** In old logs only: lists a fact whose payment id this ledger never issued. */
     @Tag(6)
@@ -71,12 +71,12 @@ public sealed interface Command {
     record Deliver(TransactionId payment, Notice notice, List<Evidence> evidence) implements Command {}
 
     /**
-     * First to the key's shard, with claim time 0, then to the shard that its claim names.
+     * First to the key's shard, with reservation time 0, then to the shard that its reservation names.
      *
      * @param listed the time before which the processor's list of events puts the notice, or 0
      */
     @Tag(101)
-    record DeliverByKey(String key, long claimTime, Notice notice, long listed,
+    record DeliverByKey(String key, long reservationTime, Notice notice, long listed,
             List<Evidence> evidence) implements Command {}
 
     /** Asks a key's shard whether a notice may name its payment by that key. The reply is Absent if a use of it has ended. */
@@ -84,9 +84,9 @@ public sealed interface Command {
     @Since(6)
     record CheckKey(KeyHash key) implements Command {}
 
-    /** A copy of another shard's parked notices: to the shard that the claim names, or with time 0 to the key's. */
+    /** A copy of another shard's parked notices: to the shard that the reservation names, or with time 0 to the key's. */
     @Tag(102)
-    record Park(ParkedPage page, long claimTime) implements Command {}
+    record Park(ParkedPage page, long reservationTime) implements Command {}
 
     /** Forgets a key's notices, which have been copied, unless they were touched again since. */
     @Tag(103)
@@ -95,11 +95,11 @@ public sealed interface Command {
     /**
      * Applies a key's parked notices, or lists them as unmatched, if it is time and this is the place.
      *
-     * @param claimTime null at first. If the shard is {@link Reply.Unsure}, the time of the claim that names it now, or
+     * @param reservationTime null at first. If the shard is {@link Reply.Unsure}, the time of the reservation that names it now, or
      *        0 if the key has none
      */
     @Tag(104)
-    record ReviewParked(String key, @Nullable Long claimTime, List<Evidence> evidence) implements Command {}
+    record ReviewParked(String key, @Nullable Long reservationTime, List<Evidence> evidence) implements Command {}
 
     /** To the shard that a referral names. */
     @Tag(105)
@@ -187,7 +187,7 @@ public sealed interface Command {
     @Since(6)
     record EndBackfill(int forcedQuorums) implements Command {}
 
-    /** Forgets the keys that were claimed before a time, which every shard's {@link Reply.Horizon} has reached. */
+    /** Forgets the keys that were reserved before a time, which every shard's {@link Reply.Horizon} has reached. */
     @Tag(220)
     @Since(6)
     record ForgetKeys(long before) implements Command {}
@@ -223,7 +223,7 @@ public sealed interface Command {
     record Pack(Move move, byte[] cursor) implements Command {}
 
     /**
-     * To a target, before the first page, and again while it replies {@link Reply.More}: makes way for the slots' claims.
+     * To a target, before the first page, and again while it replies {@link Reply.More}: makes way for the slots' reservations.
      *
      * @param upTo from {@link Query.NextToDiscard}
      */
@@ -279,13 +279,13 @@ public sealed interface Command {
     @Since(5)
     record Unopen(String account, long created) implements Command, Relayed {}
 
-    /** Step 1 again, after the claim of this time has {@linkplain Reply.Lapsed lapsed}. It is renewed or refused. */
+    /** Step 1 again, after the reservation of this time has {@linkplain Reply.Lapsed lapsed}. It is renewed or refused. */
     @Tag(52)
-    record Renew(ClaimKey claim, long lapsedTime) implements Command {}
+    record Renew(ReserveKey reservation, long lapsedTime) implements Command {}
 
-    /** Step 1 again, for an order whose {@linkplain Reply.Lost lost} subject was made again on another shard. */
+    /** Step 1 again, for an operation whose {@linkplain Reply.Lost lost} subject was made again on another shard. */
     @Tag(120)
-    record Redirect(ClaimKey claim, long oldTime) implements Command {}
+    record Redirect(ReserveKey reservation, long oldTime) implements Command {}
 
     /** To a home: like {@link Join}, but for a part that may be open already, in which case it changes nothing. */
     @Tag(53)
@@ -295,7 +295,7 @@ public sealed interface Command {
     @Tag(54)
     record Open(Evidence.Opening opening) implements Command, Relayed {}
 
-    /** To every other shard, before its results are searched: no claim that may be lost gets a result from now on. */
+    /** To every other shard, before its results are searched: no reservation that may be lost gets a result from now on. */
     @Tag(124)
     record Fence(Doubt doubt) implements Command {}
 
@@ -312,28 +312,28 @@ public sealed interface Command {
     @Since(5)
     record Pass(long password, long since) implements Command {}
 
-    /** To a forced shard: gives a result of its own a new claim as well, which is later than any that the key has had. */
+    /** To a forced shard: gives a result of its own a new reservation as well, which is later than any that the key has had. */
     @Tag(142)
     @Since(5)
-    record Restate(KeyHash key, long claimTime) implements Command {}
+    record Restate(KeyHash key, long reservationTime) implements Command {}
 
     /**
-     * To a key's owner: takes a claim that has a result on a forced shard, in place of one that has none.
+     * To a key's owner: takes a reservation that has a result on a forced shard, in place of one that has none.
      *
-     * @param replaced the time of that one, or 0 if the key has no claim
+     * @param replaced the time of that one, or 0 if the key has no reservation
      */
     @Tag(141)
     @Since(5)
-    record Adopt(Parcel.OfClaim claim, long replaced) implements Command {}
+    record Adopt(Parcel.OfReservation reservation, long replaced) implements Command {}
 
     /** The commands without aids that tell one shard what another has said. Only old logs have them undated. */
     sealed interface Relayed {}
 
-    /** To a shard in doubt: some of the claims that it may have lost. The last call ends the doubt. */
+    /** To a shard in doubt: some of the reservations that it may have lost. The last call ends the doubt. */
     @Tag(90)
-    record Reclaim(Doubt doubt, List<Parcel> claims, boolean last) implements Command {}
+    record RebuildReservations(Doubt doubt, List<Parcel> reservations, boolean last) implements Command {}
 
-    /** In the log entry that forces a quorum: what the shards' answers to the order said. */
+    /** In the log entry that forces a quorum: what the shards' answers to the force request said. */
     @Tag(181)
     @Since(6)
     record Forced(List<Forcing> forcings, Milestones.Recovery recovery) implements Command {}

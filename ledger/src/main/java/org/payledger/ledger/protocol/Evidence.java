@@ -90,7 +90,7 @@ public sealed interface Evidence {
         }
     }
 
-    /** The order names the replacement of a lost id. Its key is bound to the order as it was sent, which has this fingerprint. */
+    /** The operation names the replacement of a lost id. Its key is bound to the operation as it was sent, which has this fingerprint. */
     @Tag(9)
     @Since(5)
     record Amended(Digest fingerprint) implements Evidence {

@@ -53,30 +53,30 @@ public final class FrameCheck {
 
     private static void keyed(KeyedCommand command) {
         slot(command.slot);
-        if (command.claims) shard(command.shard);
-        time(command.claimTime);
+        if (command.reservations) shard(command.shard);
+        time(command.reservationTime);
         require(command.early.isEmpty(), "early facts");
         if (command.aided) evidence(command.evidence);
     }
 
     private static void command(Command command) {
         switch (command) {
-            case Command.ClaimKey _,Command.Execute _ -> keyed(KeyedCommand.of(command));
+            case Command.ReserveKey _,Command.Execute _ -> keyed(KeyedCommand.of(command));
             case Command.Deliver deliver -> evidence(deliver.evidence());
             case Command.FileCharge file -> require(file.expectedVersion() >= 0
                     && file.notices().size() <= Command.FileCharge.MOST_NOTICES, "a charge's file");
             case Command.DeliverByKey deliver -> {
-                time(deliver.claimTime());
+                time(deliver.reservationTime());
                 evidence(deliver.evidence());
             }
             case Command.Create create -> {
                 definition(create.definition());
                 evidence(create.evidence());
             }
-            case Command.Renew renew -> command(renew.claim());
-            case Command.Redirect redirect -> command(redirect.claim());
+            case Command.Renew renew -> command(renew.reservation());
+            case Command.Redirect redirect -> command(redirect.reservation());
             case Command.Park park -> {
-                time(park.claimTime());
+                time(park.reservationTime());
                 time(park.page().since());
                 arrivals(park.page());
             }
@@ -139,12 +139,12 @@ public final class FrameCheck {
             case Command.Disown disown -> time(disown.settled());
             case Command.ResumeMove resume -> move(resume.move());
             case Command.EndMove end -> move(end.move());
-            case Command.Reclaim reclaim -> reclaim.claims().forEach(FrameCheck::parcel);
+            case Command.RebuildReservations rebuildReservations -> rebuildReservations.reservations().forEach(FrameCheck::parcel);
             case Command.Fence fence -> time(fence.doubt().after());
             case Command.ForgetKeys forget -> time(forget.before());
             case Command.Pass pass -> time(pass.since());
             case Command.Restate restate -> key(restate.key());
-            case Command.Adopt adopt -> parcel(adopt.claim());
+            case Command.Adopt adopt -> parcel(adopt.reservation());
             case Command.KeepTurnover keep -> turnover(keep.turnover());
             case Command.ReviewRefunds review -> require(review.payment().position() > 0, "a position");
             case Command.IndexOldRecords index -> index.rows().forEach(row -> time(row.time()));
@@ -192,10 +192,10 @@ public final class FrameCheck {
 
     private static void parcel(Parcel parcel) {
         switch (parcel) {
-            case Parcel.OfClaim(KeyHash key, Claim claim) -> {
+            case Parcel.OfReservation(KeyHash key, KeyReservation reservation) -> {
                 if (key.slot() != KeyHash.UNKNOWN_SLOT) key(key);
-                shard(claim.shard());
-                time(claim.time());
+                shard(reservation.shard());
+                time(reservation.time());
             }
             case Parcel.OfParked parked -> key(parked.key());
             case Parcel.OfNotices notices -> {
@@ -212,7 +212,7 @@ public final class FrameCheck {
             }
             case Parcel.OfResending _,Parcel.OfUntracedKeys _ -> {
             }
-            case Parcel.OfPassedClaims passed -> time(passed.before());
+            case Parcel.OfPassedReservations passed -> time(passed.before());
             case Parcel.OfImportedHorizon horizon -> time(horizon.time());
             case Parcel.OfGaps gaps ->
                 gaps.gaps().forEach(gap -> require(gap.from() >= 0 && gap.from() <= gap.to(), "a gap"));

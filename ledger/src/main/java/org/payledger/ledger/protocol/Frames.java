@@ -7,7 +7,7 @@ import org.payledger.codec.Codec;
 import org.payledger.codec.Decoder;
 import org.payledger.codec.Encoder;
 import org.payledger.codec.MalformedException;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 
 /**
  * A frame is a version byte, the sender's clock, and then messages until the end. The clock is what makes causes
@@ -15,7 +15,7 @@ import org.payledger.ledger.model.Order;
  */
 public final class Frames {
     public static final Codec<Command> COMMANDS = Codec.of(Command.class);
-    public static final Codec<Order> ORDERS = Codec.of(Order.class);
+    public static final Codec<Operation> OPERATIONS = Codec.of(Operation.class);
     public static final Codec<Query> QUERIES = Codec.of(Query.class);
     public static final Codec<Reply> REPLIES = Codec.of(Reply.class);
 

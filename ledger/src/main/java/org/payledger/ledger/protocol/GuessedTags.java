@@ -9,8 +9,8 @@ import org.payledger.ledger.model.SlotMap;
 
 /**
  * Before 0.3.0 no result kept its key's slot, and nothing tells such a result from one of 0.3.0. So the search for lost
- * claims guesses the tags of both. A guess is stored like any other claim, and does no harm to a request, since none looks
- * for a claim in a slot that is not its key's.
+ * reservations guesses the tags of both. A guess is stored like any other reservation, and does no harm to a request, since none looks
+ * for a reservation in a slot that is not its key's.
  */
 public final class GuessedTags {
     private GuessedTags() {}

@@ -8,17 +8,17 @@ import org.payledger.ledger.model.Actor;
 import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.KeyHash;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 
 /**
- * A {@link Command.ClaimKey} or {@link Command.Execute} where it lies in a frame. Reading a payment's makes no object.
+ * A {@link Command.ReserveKey} or {@link Command.Execute} where it lies in a frame. Reading a payment's makes no object.
  * It is used again for the next command, so it must not be kept.
  */
 public final class KeyedCommand {
     private static final Codec<Fact> FACTS = Codec.of(Fact.class);
 
     /** Whether it is step 1. */
-    public boolean claims;
+    public boolean reservations;
     /** The number of its {@link Actor}. */
     public long actor;
     public int slot;
@@ -29,12 +29,12 @@ public final class KeyedCommand {
     public long fingerprintLow;
     public int shard;
     /** 0 in step 1. */
-    public long claimTime;
-    /** Whether the order is the {@link #payment}. */
+    public long reservationTime;
+    /** Whether the operation is the {@link #payment}. */
     public boolean pays;
-    public final PaymentOrder payment = new PaymentOrder();
-    /** The order, if there is one and it is not a payment. */
-    public @Nullable Order other;
+    public final PaymentOperation payment = new PaymentOperation();
+    /** The operation, if there is one and it is not a payment. */
+    public @Nullable Operation other;
     public List<Fact> early = List.of();
     public List<Evidence> evidence = List.of();
     /** False only if it has no aids. It saves a call that lists of several classes make slow. */
@@ -48,28 +48,28 @@ public final class KeyedCommand {
 
     /** Reads the next command, if it is one of these. */
     public boolean read(Decoder in) {
-        claims = in.skipIf(CommandWriter.CLAIM_KEY);
-        if (!claims && !in.skipIf(CommandWriter.EXECUTE)) return false;
+        reservations = in.skipIf(CommandWriter.RESERVE_KEY);
+        if (!reservations && !in.skipIf(CommandWriter.EXECUTE)) return false;
         actor = in.readFixedAddition(CommandWriter.KEYED_LEVEL, Actor.SINCE);
         slot = in.readInt();
         keyHigh = in.readFixed();
         keyLow = in.readFixed();
-        if (claims) {
+        if (reservations) {
             fingerprintHigh = in.readFixed();
             fingerprintLow = in.readFixed();
             shard = in.readInt();
         }
-        claimTime = claims ? 0 : in.readLong();
-        boolean ordered = !claims || in.readBoolean();
-        pays = ordered && payment.read(in);
-        other = ordered && !pays ? Frames.ORDERS.read(in) : null;
-        early = claims || in.skipIf(0) ? List.of() : FACTS.readList(in);
-        aided = !claims && !in.skipIf(0);
+        reservationTime = reservations ? 0 : in.readLong();
+        boolean hasOperation = !reservations || in.readBoolean();
+        pays = hasOperation && payment.read(in);
+        other = hasOperation && !pays ? Frames.OPERATIONS.read(in) : null;
+        early = reservations || in.skipIf(0) ? List.of() : FACTS.readList(in);
+        aided = !reservations && !in.skipIf(0);
         evidence = aided ? CommandWriter.EVIDENCE.readList(in) : List.of();
         return true;
     }
 
-    public boolean hasOrder() {
+    public boolean hasOperation() {
         return pays || other != null;
     }
 

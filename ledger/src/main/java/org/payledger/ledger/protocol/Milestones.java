@@ -26,11 +26,11 @@ public record Milestones(int shard, boolean isCopy, Recovery recovery, List<Forc
         ACCOUNTS,
         /** It has been forced. */
         KEYS_AND_ACCOUNTS,
-        /** A release before 0.6.0 obeyed the order, so the shard may have lost milestones. */
+        /** A release before 0.6.0 obeyed the force request, so the shard may have lost milestones. */
         OLD_MENDING
     }
 
-    /** @param soundMicros where a search for lost claims starts, or would if the shard were forced now */
+    /** @param soundMicros where a search for lost reservations starts, or would if the shard were forced now */
     public record Recovery(Duty duty, boolean inDoubt, long soundMicros) {}
 
     /**
@@ -53,7 +53,7 @@ public record Milestones(int shard, boolean isCopy, Recovery recovery, List<Forc
     /** What a fence tells of the {@link Doubt} that it was put up for. Other shards may have dropped one that has expired. */
     public record Fence(int shard, int forcedQuorums, long after, @Nullable Long id, boolean hasExpired) {}
 
-    /** A time that is no earlier than anything which an older release's order kept. Release 0.3.0 noted none. */
+    /** A time that is no earlier than anything which an older release's force request kept. Release 0.3.0 noted none. */
     public long endOfOldLosses(long now) {
         return recovery.inDoubt || older.forcedMicros == 0 ? now : older.forcedMicros;
     }
@@ -76,12 +76,12 @@ public record Milestones(int shard, boolean isCopy, Recovery recovery, List<Forc
      *
      * @param committed its milestones after the last entry that it knows to be committed
      * @param unupgraded the same, or those after the last entry from before cluster version 6, if that is later
-     * @param orders the ids of all orders under which it has answered
-     * @param replacedMicros the time of the earliest claim that the later entries replaced
+     * @param forceRequests the ids of all force requests under which it has answered
+     * @param replacedMicros the time of the earliest reservation that the later entries replaced
      */
-    public Milestones asCopy(Milestones committed, Milestones unupgraded, List<Long> orders, long replacedMicros) {
+    public Milestones asCopy(Milestones committed, Milestones unupgraded, List<Long> forceRequests, long replacedMicros) {
         boolean isOld = recovery.duty == Duty.OLD_MENDING || committed.recovery.duty == Duty.OLD_MENDING;
-        // Other orders read only the committed rows, which cannot vouch for any claim of slots that arrived after them.
+        // Other force requests read only the committed rows, which cannot vouch for any reservation of slots that arrived after them.
         long sound = hasArrivalsBeyond(committed)
                 ? 0
                 : Math.min(Math.min(recovery.soundMicros, committed.recovery.soundMicros), replacedMicros - 1);
@@ -90,9 +90,9 @@ public record Milestones(int shard, boolean isCopy, Recovery recovery, List<Forc
                 .filter(move -> !names(move) && !move.equals(committed.handedOver())).toList();
         boolean hasUnsureMove = unupgraded.hasArrivalsBeyond(committed)
                 || (unupgraded.moves.steps().isEmpty() && !unupgraded.moves.slots().equals(committed.moves.slots()));
-        boolean wasJudged = forcings.stream().anyMatch(forcing -> forcing.shard() == shard && forcing.isOrder());
+        boolean wasJudged = forcings.stream().anyMatch(forcing -> forcing.shard() == shard && forcing.isForceRequest());
         return new Milestones(shard, true, new Recovery(isOld ? Duty.OLD_MENDING : Duty.KEYS_AND_ACCOUNTS, true, sound),
-                Stream.concat(forcings.stream(), orders.stream().map(id -> new Forcing(shard, id, true))).distinct()
+                Stream.concat(forcings.stream(), forceRequests.stream().map(id -> new Forcing(shard, id, true))).distinct()
                         .toList(),
                 handovers, moves, isEnding,
                 new Older(committed.older.areAllHeld || wasJudged, older.oldLossMicros, older.forcedQuorums,

@@ -9,7 +9,7 @@ import org.payledger.ledger.model.KeyHash;
 /** Something that belongs to a moving slot. */
 public sealed interface Parcel {
     @Tag(1)
-    record OfClaim(KeyHash key, Claim claim) implements Parcel {}
+    record OfReservation(KeyHash key, KeyReservation reservation) implements Parcel {}
 
     /** From a move that a release up to 0.3.0 packed. */
     @Tag(2)
@@ -19,7 +19,7 @@ public sealed interface Parcel {
     @Tag(3)
     record OfHome(String id, AccountKind kind, String currency, Home home, List<Link> links) implements Parcel {}
 
-    /** The time that the source has not seen pass, by which its claims are younger than they look. */
+    /** The time that the source has not seen pass, by which its reservations are younger than they look. */
     @Tag(4)
     record OfGaps(List<Gap> gaps) implements Parcel {}
 
@@ -31,10 +31,10 @@ public sealed interface Parcel {
     @Since(5)
     record OfUse(int slot, long keyHigh, long period) implements Parcel {}
 
-    /** That the source lacks claims of these slots from before a time, though they are in their retention. */
+    /** That the source lacks reservations of these slots from before a time, though they are in their retention. */
     @Tag(22)
     @Since(5)
-    record OfPassedClaims(long before) implements Parcel {}
+    record OfPassedReservations(long before) implements Parcel {}
 
     /** A filter of old uses, under a key that starts with their slot. Their list stays with the shard that packed them. */
     @Tag(23)

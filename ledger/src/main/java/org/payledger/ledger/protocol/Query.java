@@ -21,7 +21,7 @@ public sealed interface Query {
     /** Whether the reply can be long, so that the query should have a frame to itself. */
     default boolean bulky() {
         return switch (this) {
-            case Homes _,Indexed _,Summing _,Entries _,EarlierEntries _,Records _,Cases _,ParkedNotices _,Referrals _,Claims _,Packed _,FormerHomes _,ImpliedClaims _,MilestonesOf _,RivalResults _,NextToDiscard _,RivalRows _ ->
+            case Homes _,Indexed _,Summing _,Entries _,EarlierEntries _,Records _,Cases _,ParkedNotices _,Referrals _,Reservations _,Packed _,FormerHomes _,ImpliedReservations _,MilestonesOf _,RivalResults _,NextToDiscard _,RivalRows _ ->
                 true;
             case Aided aided -> aided.subjects().length > Aided.SMALL_BYTES || aided.inner().bulky();
             default -> false;
@@ -146,19 +146,19 @@ public sealed interface Query {
     /**
      * What came of a key: asked like {@link Command.DeliverByKey}.
      *
-     * @param anyway if set, the shard shows the claim that it has, though it is in doubt or has given the slot away
+     * @param anyway if set, the shard shows the reservation that it has, though it is in doubt or has given the slot away
      */
     @Tag(9)
-    record FindKey(KeyHash key, long claimTime,
+    record FindKey(KeyHash key, long reservationTime,
             @Since(value = 5, ignorable = true) @Nullable Anyway anyway) implements Query {
-        public FindKey(KeyHash key, long claimTime) {
-            this(key, claimTime, null);
+        public FindKey(KeyHash key, long reservationTime) {
+            this(key, reservationTime, null);
         }
     }
 
-    /** The claim of the key that has this {@link KeyHash#prefix}. */
+    /** The reservation of the key that has this {@link KeyHash#prefix}. */
     @Tag(120)
-    record ClaimOf(@Fixed long keyPrefix) implements Query {}
+    record ReservationOf(@Fixed long keyPrefix) implements Query {}
 
     /**
      * The sums of the stored balances, counted after a time. Until they are, the reply is Later. A slow count that began
@@ -205,15 +205,15 @@ public sealed interface Query {
     @Since(5)
     record Backfill() implements Query {}
 
-    /** The claims of moving slots, while the source still serves them, or of a move that has ended. */
+    /** The reservations of moving slots, while the source still serves them, or of a move that has ended. */
     @Tag(17)
-    record Claims(Move move, byte[] cursor) implements Query {}
+    record Reservations(Move move, byte[] cursor) implements Query {}
 
-    /** What the source has packed, and the claims made since the move began. */
+    /** What the source has packed, and the reservations made since the move began. */
     @Tag(18)
     record Packed(Move move, byte[] cursor) implements Query {}
 
-    /** The move that this shard is the source of, unless its driver is still copying claims. */
+    /** The move that this shard is the source of, unless its driver is still copying reservations. */
     @Tag(19)
     record Leaving() implements Query {}
 
@@ -252,19 +252,19 @@ public sealed interface Query {
     @Since(6)
     record RivalRows(List<NewRow> rows) implements Query {}
 
-    /** Whether this shard may have lost claims. */
+    /** Whether this shard may have lost reservations. */
     @Tag(90)
     record Doubts() implements Query {}
 
     /**
-     * The claims of another shard's doubt that this one's results imply, up to a time.
+     * The reservations of another shard's doubt that this one's results imply, up to a time.
      *
-     * @param skipsOld lets the store pass over files from before the doubt. The claims are the same, in other pages
+     * @param skipsOld lets the store pass over files from before the doubt. The reservations are the same, in other pages
      */
     @Tag(91)
-    record ImpliedClaims(Doubt doubt, long until, byte[] cursor,
+    record ImpliedReservations(Doubt doubt, long until, byte[] cursor,
             @Since(value = 8, ignorable = true) @Nullable Boolean skipsOld) implements Query {
-        public ImpliedClaims(Doubt doubt, long until, byte[] cursor) {
+        public ImpliedReservations(Doubt doubt, long until, byte[] cursor) {
             this(doubt, until, cursor, null);
         }
     }
@@ -273,7 +273,7 @@ public sealed interface Query {
      * Which deeds of another shard's {@link Tail} have a key with a result here too. It is answered by a {@link Reply.Rivalled}.
      *
      * @param after that shard's time before its tail
-     * @param until the time of the last claim whose result is looked at
+     * @param until the time of the last reservation whose result is looked at
      */
     @Tag(190)
     @Since(6)

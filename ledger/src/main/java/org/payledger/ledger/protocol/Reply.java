@@ -12,7 +12,7 @@ import org.payledger.ledger.model.ChainHead;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Entry;
 import org.payledger.ledger.model.KeyHash;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.PaymentTotals;
 import org.payledger.ledger.model.Recorded;
@@ -63,24 +63,24 @@ public sealed interface Reply {
     @Tag(5)
     record Behind() implements Reply {}
 
-    /** @param parked whether notices wait here, which must reach that shard before the order does */
+    /** @param parked whether notices wait here, which must reach that shard before the operation does */
     @Tag(6)
-    record Claimed(int shard, long time, boolean parked) implements Reply {}
+    record Reserved(int shard, long time, boolean parked) implements Reply {}
 
-    /** The claim is so old that this shard may have forgotten it, or its result. */
+    /** The reservation is so old that this shard may have forgotten it, or its result. */
     @Tag(7)
     record Forgotten() implements Reply {}
 
-    /** The first answer to an {@link Order.Payment}. Its sender knows the rest of the transaction. */
+    /** The first answer to an {@link Operation.Payment}. Its sender knows the rest of the transaction. */
     @Tag(29)
     record Paid(long position, long time) implements Reply {
-        /** The transaction, as a shard made it of a key's order, but without its entries' links. */
-        public Recorded recorded(int shard, long keyPrefix, Order.Payment order) {
-            PaymentTerms terms = PaymentTerms.of(order);
+        /** The transaction, as a shard made it of a key's operation, but without its entries' links. */
+        public Recorded recorded(int shard, long keyPrefix, Operation.Payment operation) {
+            PaymentTerms terms = PaymentTerms.of(operation);
             List<Entry> entries = terms.legs(terms.shares(PaymentTotals.NONE)).stream()
                     .map(leg -> new Entry(leg.account(), leg.currency(), leg.amount(), 0)).toList();
             return new Recorded(shard, position,
-                    new Transaction(time, new Cause.Payment(order.metadata(), null), entries, keyPrefix));
+                    new Transaction(time, new Cause.Payment(operation.metadata(), null), entries, keyPrefix));
         }
     }
 
@@ -266,7 +266,7 @@ public sealed interface Reply {
     @Tag(100)
     record Notices(int shard, long touched, ParkedPage page, boolean more) implements Reply {}
 
-    /** The key's claim named this shard, but has had no result here and may have been redirected. */
+    /** The key's reservation named this shard, but has had no result here and may have been redirected. */
     @Tag(103)
     record Unsure() implements Reply {}
 
@@ -296,7 +296,7 @@ public sealed interface Reply {
         public record Tie(String account, int shard) {}
     }
 
-    /** The claim has no result and will never have one, since its window has passed or it has been fenced. */
+    /** The reservation has no result and will never have one, since its window has passed or it has been fenced. */
     @Tag(54)
     record Lapsed() implements Reply {}
 
@@ -305,14 +305,14 @@ public sealed interface Reply {
     record Lost() implements Reply {}
 
     @Tag(121)
-    record KeyClaim(KeyHash key, Claim claim) implements Reply {}
+    record FoundReservation(KeyHash key, KeyReservation reservation) implements Reply {}
 
     /** The account has too many expired holds for a read to leave them out. See {@link Command.Expire}. */
     @Tag(122)
     record Unswept(String account) implements Reply {}
 
     /**
-     * @param own each claim that this shard made before this time has had its life
+     * @param own each reservation that this shard made before this time has had its life
      * @param shared it has forgotten the keys from before this time
      */
     @Tag(220)
@@ -342,7 +342,7 @@ public sealed interface Reply {
     @Tag(90)
     record Doubting(int forcedQuorums, @Nullable Doubt doubt, @Since(5) @Nullable Long password) implements Reply {}
 
-    /** The claim of an update has no result and never will, since this shard is not, or was not then, the account's home. */
+    /** The reservation of an update has no result and never will, since this shard is not, or was not then, the account's home. */
     @Tag(230)
     @Since(6)
     record Elsewhere(int home) implements Reply {}
@@ -393,7 +393,7 @@ public sealed interface Reply {
     /**
      * Nothing was recorded, since {@link Resending} is under way.
      *
-     * @param withheld the refusal that the order would have got, or null if it has to name its amount
+     * @param withheld the refusal that the operation would have got, or null if it has to name its amount
      */
     @Tag(253)
     @Since(7)

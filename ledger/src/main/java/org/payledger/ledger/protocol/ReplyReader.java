@@ -9,12 +9,12 @@ public final class ReplyReader {
     public enum Kind {
         /** A {@link Reply.Paid}. */
         PAID,
-        /** A {@link Reply.Claimed} whose key has no parked notices. */
-        CLAIMED, OTHER
+        /** A {@link Reply.Reserved} whose key has no parked notices. */
+        RESERVED, OTHER
     }
 
     private static final int PAID_TAG = Codec.tagOf(Reply.Paid.class);
-    private static final int CLAIMED_TAG = Codec.tagOf(Reply.Claimed.class);
+    private static final int RESERVED_TAG = Codec.tagOf(Reply.Reserved.class);
 
     private final Decoder in = new Decoder(new byte[0]);
     private Kind kind = Kind.OTHER;
@@ -38,11 +38,11 @@ public final class ReplyReader {
             position = in.readLong();
             time = in.readLong();
             kind = Kind.PAID;
-        } else if (in.skipIf(CLAIMED_TAG)) {
+        } else if (in.skipIf(RESERVED_TAG)) {
             shard = in.readInt();
             time = in.readLong();
-            kind = in.readBoolean() ? Kind.OTHER : Kind.CLAIMED;
-            if (kind == Kind.OTHER) other = new Reply.Claimed(shard, time, true);
+            kind = in.readBoolean() ? Kind.OTHER : Kind.RESERVED;
+            if (kind == Kind.OTHER) other = new Reply.Reserved(shard, time, true);
         } else {
             other = Frames.REPLIES.read(in);
             kind = Kind.OTHER;
@@ -67,12 +67,12 @@ public final class ReplyReader {
         return position;
     }
 
-    /** The payment's or the claim's. */
+    /** The payment's or the reservation's. */
     public long time() {
         return time;
     }
 
-    /** The one that the claim names. */
+    /** The one that the reservation names. */
     public int shard() {
         return shard;
     }
@@ -81,7 +81,7 @@ public final class ReplyReader {
     public Reply reply() {
         return switch (kind) {
             case PAID -> new Reply.Paid(position, time);
-            case CLAIMED -> new Reply.Claimed(shard, time, false);
+            case RESERVED -> new Reply.Reserved(shard, time, false);
             case OTHER -> other;
         };
     }

@@ -46,7 +46,7 @@ final class Commands {
         long before = state.journal.lastPosition();
         try {
             Reply reply = applyInPlace(in);
-            // A mending can give an old transaction a new claim. Only a leader reads the record of a replay otherwise.
+            // A mending can give an old transaction a new reservation. Only a leader reads the record of a replay otherwise.
             if (reply instanceof Reply.Located(long position, _) && position <= state.catalogue.floor())
                 state.journal.head(position);
             return reply;
@@ -67,7 +67,7 @@ final class Commands {
         return state.holds.stops.barsWrites(state.jumps.lagMicros());
     }
 
-    /** Whether it may record a caller's request or a processor's notice. Keyed orders are asked about where they are applied. */
+    /** Whether it may record a caller's request or a processor's notice. Keyed operations are asked about where they are applied. */
     private static boolean isDated(Command command) {
         return command instanceof Command.Create || command instanceof Command.Deliver
                 || command instanceof Command.DeliverByKey || command instanceof Command.CheckKey
@@ -95,7 +95,7 @@ final class Commands {
 
     private Reply create(Command.Create command) {
         state.journal.executing(KeyHash.NO_PREFIX, Actor.numberOf(command.actor()));
-        Reply reply = state.orders.create(command.definition(), command.evidence());
+        Reply reply = state.operations.create(command.definition(), command.evidence());
         state.journal.executed();
         return reply;
     }
@@ -114,7 +114,7 @@ final class Commands {
         if (state.backfillWait.holdsBack(command)) return state.backfillWait.refusal();
         if (awaitsDate() && isDated(command)) return DATE_UNCONFIRMED;
         return switch (command) {
-            case Command.ClaimKey _,Command.Execute _ -> apply(KeyedCommand.of(command));
+            case Command.ReserveKey _,Command.Execute _ -> apply(KeyedCommand.of(command));
             case Command.Renew renew -> state.keyed.renew(renew);
             case Command.Redirect redirect -> state.keyed.redirect(redirect);
             case Command.Deliver(TransactionId payment, Notice notice, List<Evidence> evidence) ->
@@ -130,8 +130,8 @@ final class Commands {
             case Command.ForgetParked forget -> state.early.forget(forget);
             case Command.Notify(TransactionId payment, Fact fact, List<Evidence> evidence) ->
                 apply(new Command.Deliver(payment, Notice.of(fact), evidence));
-            case Command.NotifyKey(String key, long claimTime, Fact fact, List<Evidence> evidence) ->
-                apply(new Command.DeliverByKey(key, claimTime, Notice.of(fact), 0, evidence));
+            case Command.NotifyKey(String key, long reservationTime, Fact fact, List<Evidence> evidence) ->
+                apply(new Command.DeliverByKey(key, reservationTime, Notice.of(fact), 0, evidence));
             case Command.Create create ->
                 admit(create.evidence())
                         ? asUndoubtedHome(create.definition().id(), () -> create(create))
@@ -209,8 +209,8 @@ final class Commands {
             case Command.SetRegister set ->
                 state.charges.isInIndex(set.name()) ? state.charges.setIndexRow(set) : setRegister(set);
             case Command.FileCharge file -> state.charges.file(file);
-            case Command.Reclaim reclaim -> state.lost.reclaim(reclaim,
-                    (key, claim) -> state.moves.reclaim(reclaim.doubt(), key, claim));
+            case Command.RebuildReservations rebuildReservations -> state.lost.rebuildReservations(rebuildReservations,
+                    (key, reservation) -> state.moves.rebuildReservations(rebuildReservations.doubt(), key, reservation));
             case Command.Fence(Doubt doubt) -> {
                 state.backfill.allowFor(doubt);
                 yield state.fences.putUp(doubt);

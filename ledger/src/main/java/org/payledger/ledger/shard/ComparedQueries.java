@@ -10,7 +10,7 @@ import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
-import org.payledger.ledger.shard.keys.LiveClaims;
+import org.payledger.ledger.shard.keys.LiveReservations;
 
 /**
  * Those of a frame's queries whose answers reach callers, or move to another shard. Each has the same answer on every replica with the same
@@ -67,7 +67,7 @@ public final class ComparedQueries {
         byte[] replies = answer.replies();
         Decoder in = new Decoder(replies);
         Frames.open(in);
-        if (isCutPageOfClaims(replies, in.position())) return OptionalLong.empty();
+        if (isCutPageOfReservations(replies, in.position())) return OptionalLong.empty();
         if (others.isEmpty())
             return OptionalLong.of(Hashes.quick(replies, in.position(), replies.length - in.position()));
         Encoder kept = new Encoder(replies.length);
@@ -80,22 +80,22 @@ public final class ComparedQueries {
     }
 
     /** Such a page has a frame to itself. */
-    private static boolean isCutPageOfClaims(byte[] replies, int start) {
+    private static boolean isCutPageOfReservations(byte[] replies, int start) {
         return start < replies.length && Byte.toUnsignedInt(replies[start]) == PARCELS
                 && Frames.REPLIES
                         .read(new Decoder(replies, start, replies.length - start)) instanceof Reply.Parcels page
-                && LiveClaims.wasCutShort(page.cursor());
+                && LiveReservations.wasCutShort(page.cursor());
     }
 
     private static boolean isCompared(Query query) {
         return switch (query) {
             case Query.HomeOf _,Query.PartOf _,Query.OutlineOf _,Query.SharesOf _,Query.BalanceAt _,Query.Homes _ ->
                 true;
-            case Query.Find _,Query.FindSmall _,Query.FindKey _,Query.ClaimOf _,Query.Timeline _,Query.SealAt _ -> true;
+            case Query.Find _,Query.FindSmall _,Query.FindKey _,Query.ReservationOf _,Query.Timeline _,Query.SealAt _ -> true;
             case Query.Indexed _,Query.Summing _,Query.ChargeIndex _,Query.ChargeFile _,Query.ListedUse _ -> true;
             case Query.Entries _,Query.EarlierEntries _,Query.Records _,Query.Cases _,Query.GetRegister _ -> true;
             case Query.HomeAndSales _,Query.PartAndSales _ -> true;
-            case Query.Claims _,Query.Packed _,Query.FormerHomes _ -> true;
+            case Query.Reservations _,Query.Packed _,Query.FormerHomes _ -> true;
             case Query.Aided aided -> isCompared(aided.inner());
             default -> false;
         };

@@ -19,14 +19,14 @@ import org.payledger.ledger.shard.journal.OldRecords;
 import org.payledger.ledger.shard.keys.BackfillWait;
 import org.payledger.ledger.shard.keys.KeyBook;
 import org.payledger.ledger.shard.keys.KeyUses;
-import org.payledger.ledger.shard.keys.PassedClaims;
+import org.payledger.ledger.shard.keys.PassedReservations;
 import org.payledger.ledger.shard.keys.UsePacker;
 import org.payledger.ledger.shard.moves.Arrivals;
 import org.payledger.ledger.shard.moves.MoveLog;
 import org.payledger.ledger.shard.moves.Moves;
-import org.payledger.ledger.shard.orders.KeyedNotices;
-import org.payledger.ledger.shard.orders.KeyedOrders;
-import org.payledger.ledger.shard.orders.Orders;
+import org.payledger.ledger.shard.operations.KeyedNotices;
+import org.payledger.ledger.shard.operations.KeyedOperations;
+import org.payledger.ledger.shard.operations.Operations;
 import org.payledger.ledger.shard.payments.Backfill;
 import org.payledger.ledger.shard.payments.ChargeRows;
 import org.payledger.ledger.shard.payments.EarlyNotices;
@@ -37,8 +37,8 @@ import org.payledger.ledger.shard.payments.OverduePayments;
 import org.payledger.ledger.shard.payments.ParkedNotices;
 import org.payledger.ledger.shard.payments.Payments;
 import org.payledger.ledger.shard.recovery.Fences;
-import org.payledger.ledger.shard.recovery.ImpliedClaims;
-import org.payledger.ledger.shard.recovery.LostClaims;
+import org.payledger.ledger.shard.recovery.ImpliedReservations;
+import org.payledger.ledger.shard.recovery.LostReservations;
 import org.payledger.ledger.shard.state.Catalogue;
 import org.payledger.ledger.shard.state.GuardedStore;
 import org.payledger.ledger.shard.state.Header;
@@ -74,15 +74,15 @@ final class Components {
     final OldParkedFacts oldParked;
     final EarlyNotices early;
     final KeyedNotices keyedNotices;
-    final Orders orders;
+    final Operations operations;
     final MoveLog moveLog;
     final Moves moves;
     final Arrivals arrivals;
     final ResendingGate resending;
     final Fences fences;
-    final LostClaims lost;
-    final ImpliedClaims implied;
-    final KeyedOrders keyed;
+    final LostReservations lost;
+    final ImpliedReservations implied;
+    final KeyedOperations keyed;
     final AccountReads accounts;
     final Catalogue catalogue;
     final Eviction eviction;
@@ -113,9 +113,9 @@ final class Components {
         keys = new KeyBook(store, rules, header, ownedSlots);
         fences = new Fences(store, header, keys);
         resending = new ResendingGate(store, header);
-        lost = new LostClaims(store, header, ownedSlots, fences, new Registers(store));
+        lost = new LostReservations(store, header, ownedSlots, fences, new Registers(store));
         horizons = new Horizons(header, ownedSlots, lost, number < genesis.shards());
-        implied = new ImpliedClaims(ownedSlots, journal, keys, fences);
+        implied = new ImpliedReservations(ownedSlots, journal, keys, fences);
         overdue = new OverduePayments(store, rules, header, journal, cases);
         payments = new Payments(store, header, journal, postings, cases, overdue,
                 new OldPayments(header, journal, postings, cases, overdue), holds.notices);
@@ -127,13 +127,13 @@ final class Components {
         reuse = new KeyReuse(store, rules, header, jumps, keys, uses);
         early = new EarlyNotices(rules, header, ownedSlots, journal, keys, new ParkedNotices(store, header, oldParked),
                 oldParked, payments, cases, lost, reuse);
-        orders = new Orders(header, book, journal, postings, holds, payments, ownedSlots, lost, resending,
+        operations = new Operations(header, book, journal, postings, holds, payments, ownedSlots, lost, resending,
                 early::hasRefundOrDispute);
         moveLog = new MoveLog(store, header, ownedSlots);
-        PassedClaims passed = new PassedClaims(store, rules, header, uses);
+        PassedReservations passed = new PassedReservations(store, rules, header, uses);
         moves = new Moves(store, header, ownedSlots, book, postings, keys, uses, early, lost, moveLog, passed);
         arrivals = new Arrivals(store, header, ownedSlots, book, postings, keys, uses, early, lost, moveLog, passed);
-        keyed = new KeyedOrders(header, ownedSlots, journal, keys, orders, early, moves, lost, passed);
+        keyed = new KeyedOperations(header, ownedSlots, journal, keys, operations, early, moves, lost, passed);
         keyedNotices = new KeyedNotices(header, journal, keyed, payments, early, cases, oldParked, reuse);
         accounts = new AccountReads(ownedSlots, book, history, holds, lost);
         BooleanSupplier isSettled = () -> lost.isSound() && backfill.recordsLeft() == null;

@@ -89,7 +89,7 @@ public final class ImportedShard {
         return state.journal.read(position).entries();
     }
 
-    /** Gives a key that has just been claimed for this shard the refusal that the other ledger gave. */
+    /** Gives a key that has just been reserved for this shard the refusal that the other ledger gave. */
     public void refuse(KeyHash key, Refusal refusal) {
         state.keys.results.put(RowKeys.result(shard.clock(), key.digest()), new KeyResult.Refused(refusal, null));
     }

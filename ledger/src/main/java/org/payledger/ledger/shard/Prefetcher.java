@@ -144,7 +144,7 @@ public final class Prefetcher {
         while (in.hasMore()) {
             Query query = Frames.QUERIES.read(in);
             if (query instanceof Query.Recount || query instanceof Query.Leaving) return false;
-            if (query instanceof Query.Claims claims) moves.noteCopying(claims.move());
+            if (query instanceof Query.Reservations reservations) moves.noteCopying(reservations.move());
             if (query instanceof Query.Packed packed) moves.notePaging(packed.move(), packed.cursor());
         }
         return true;

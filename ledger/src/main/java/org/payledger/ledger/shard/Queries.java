@@ -102,7 +102,7 @@ final class Queries {
                 state.journal.has(id) ? new Reply.Located(id.position(), true) : Reply.ABSENT;
             case Query.FindSmall find -> state.payments.findSmall(find);
             case Query.FindKey find -> state.keyed.lookUp(find);
-            case Query.ClaimOf(long keyPrefix) -> state.keyed.claimOf(keyPrefix);
+            case Query.ReservationOf(long keyPrefix) -> state.keyed.reservationOf(keyPrefix);
             case Query.BalanceAt balance -> state.accounts.balanceAt(balance);
             case Query.Homes homes -> state.lost.asSoundHome(homes.slot(), () -> state.accounts.homes(homes));
             case Query.Entries entries -> state.accounts.entries(entries);
@@ -137,7 +137,7 @@ final class Queries {
             case Query.Horizon _ -> state.horizons.answer();
             case Query.Overdue _ -> state.overdue.find();
             case Query.Backfill _ -> state.backfillWait.after(state.backfill.page());
-            case Query.Claims(Move move, byte[] cursor) -> state.moves.claims(move, cursor);
+            case Query.Reservations(Move move, byte[] cursor) -> state.moves.reservations(move, cursor);
             case Query.FormerHomes(Move move, byte[] cursor) -> state.moves.formerHomes(move, cursor);
             case Query.Packed(Move move, byte[] cursor) ->
                 state.moves.during(move, () -> state.moves.packed(move, cursor));
@@ -146,7 +146,7 @@ final class Queries {
             case Query.Moves _ -> state.moveLog.history();
             case Query.MilestonesOf _ -> new Reply.Testimony(state.moves.milestones());
             case Query.Doubts _ -> state.lost.doubts();
-            case Query.ImpliedClaims search -> state.implied.page(search);
+            case Query.ImpliedReservations search -> state.implied.page(search);
             case Query.RivalResults search -> RivalResults.page(state.keys, state.keyLifeMicros, search);
             case Query.RivalRows search -> RivalResults.accounts(state.book, search);
             case Query.Ties(int other, byte[] cursor) -> state.mending.ties(other, cursor);

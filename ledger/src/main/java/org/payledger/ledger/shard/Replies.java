@@ -18,7 +18,7 @@ final class Replies {
     /** A larger buffer is let go, since a node may have many shards. */
     private static final int KEPT_BYTES = 256 << 10;
     private static final int PAID = Codec.tagOf(Reply.Paid.class);
-    private static final int CLAIMED = Codec.tagOf(Reply.Claimed.class);
+    private static final int RESERVED = Codec.tagOf(Reply.Reserved.class);
     private static final int POSTED = Codec.tagOf(Reply.Posted.class);
     private static final int FOUND = Codec.tagOf(Reply.Found.class);
 
@@ -54,8 +54,8 @@ final class Replies {
             out.writeByte(PAID);
             out.writeLong(position);
             out.writeLong(time);
-        } else if (reply instanceof Reply.Claimed(int shard, long time, boolean parked)) {
-            out.writeByte(CLAIMED);
+        } else if (reply instanceof Reply.Reserved(int shard, long time, boolean parked)) {
+            out.writeByte(RESERVED);
             out.writeInt(shard);
             out.writeLong(time);
             out.writeBoolean(parked);

@@ -44,7 +44,7 @@ final class ReplyHash {
     private long of(Reply reply) {
         if (reply instanceof Reply.Ok) return 1;
         if (reply instanceof Reply.Paid(long position, long time)) return Hashes.mix(time) + position;
-        if (reply instanceof Reply.Claimed(int shard, long time, boolean parked))
+        if (reply instanceof Reply.Reserved(int shard, long time, boolean parked))
             return Hashes.mix(~time) + 2L * shard + (parked ? 1 : 0);
         scratch.truncate(0);
         Frames.REPLIES.write(scratch, reply);

@@ -125,7 +125,7 @@ public final class Shard {
         state.holds.enter(stopwatch, time);
         state.header.ageing.enter(stopwatch, state.header.clock, time);
         arriveAt(time);
-        if (justForced) state.fences.fenceEveryClaim();
+        if (justForced) state.fences.fenceEveryReservation();
         if (justForced && state.header.follows(RuleVersion.V0_6))
             ForcedTimes.note(state.store, forcedBefore, forcedQuorums, time);
     }
@@ -242,14 +242,14 @@ public final class Shard {
         return state.lost.milestones.forcings();
     }
 
-    /** What the shard answers to an order to force a quorum. */
+    /** What the shard answers to a request to force a quorum. */
     public Milestones milestones() {
         return state.moves.milestones();
     }
 
     /** The answer of a copy that was opened where its milestones were {@code committed}. See {@link Milestones#asCopy}. */
-    public Milestones milestonesAsCopy(Milestones committed, Milestones unupgraded, List<Long> orders) {
-        return milestones().asCopy(committed, unupgraded, orders, state.keyed.earliestReplaced());
+    public Milestones milestonesAsCopy(Milestones committed, Milestones unupgraded, List<Long> forceRequests) {
+        return milestones().asCopy(committed, unupgraded, forceRequests, state.keyed.earliestReplaced());
     }
 
     /** Whether slots have been handed over or have arrived since the last call. A replica that lacks that cannot be forced. */

@@ -9,7 +9,7 @@ import java.util.function.Function;
 import org.payledger.codec.Decoder;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.SlotMap;
-import org.payledger.ledger.protocol.Claim;
+import org.payledger.ledger.protocol.KeyReservation;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Deed;
 import org.payledger.ledger.protocol.Frames;
@@ -27,8 +27,8 @@ public final class TailRehearsal {
     /** @param begin starts the entry on a shard */
     public record Entry(Consumer<Shard> begin, List<Decoder> frames) {}
 
-    /** A command that may give a key a result. With claim time 0, that is under whatever claim the shard has. */
-    private record Attempt(KeyHash key, long claimTime) {}
+    /** A command that may give a key a result. With reservation time 0, that is under whatever reservation the shard has. */
+    private record Attempt(KeyHash key, long reservationTime) {}
 
     private final Shard copy;
     private final Set<Deed> deeds = new LinkedHashSet<>();
@@ -43,10 +43,10 @@ public final class TailRehearsal {
     /**
      * Any thread may apply the result, to a view of the shard's store as it is now.
      *
-     * @param orders the ids under which the copy has answered other orders, and last that of the present one
+     * @param forceRequests the ids under which the copy has answered other force requests, and last that of the present one
      */
-    public static Function<StoreReader, Tail> of(Shard shard, List<Entry> entries, List<Long> orders) {
-        return shard.copies().andThen(copy -> new TailRehearsal(copy).run(entries, orders));
+    public static Function<StoreReader, Tail> of(Shard shard, List<Entry> entries, List<Long> forceRequests) {
+        return shard.copies().andThen(copy -> new TailRehearsal(copy).run(entries, forceRequests));
     }
 
     /** The same for a frame of queries, which is answered from what came before the tail. */
@@ -54,29 +54,29 @@ public final class TailRehearsal {
         return shard.copies().andThen(copy -> copy.read(frame));
     }
 
-    private Tail run(List<Entry> entries, List<Long> orders) {
+    private Tail run(List<Entry> entries, List<Long> forceRequests) {
         long after = copy.clock();
         Milestones committed = copy.milestones();
-        List<Milestones> milestones = new ArrayList<>(List.of(copy.milestonesAsCopy(committed, committed, orders)));
+        List<Milestones> milestones = new ArrayList<>(List.of(copy.milestonesAsCopy(committed, committed, forceRequests)));
         Milestones unupgraded = committed;
         for (int number = 0; number < entries.size(); number++) {
             if (!apply(number, entries.get(number))) break;
             if (!copy.rulesFor(RuleVersion.V0_5).atLeast(RuleVersion.V0_6)) unupgraded = copy.milestones();
-            milestones.add(copy.milestonesAsCopy(committed, unupgraded, orders));
+            milestones.add(copy.milestonesAsCopy(committed, unupgraded, forceRequests));
         }
-        return new Tail(orders.getLast(), after, deeds.stream().map(this::withForcing).toList(), lapses,
+        return new Tail(forceRequests.getLast(), after, deeds.stream().map(this::withForcing).toList(), lapses,
                 rows.stream().filter(row -> row.entry() < milestones.size() - 1).toList(), milestones);
     }
 
     private Deed withForcing(Deed deed) {
-        return new Deed(deed.entry(), deed.key(), deed.time(), deed.withClaim(), deed.entry() < lastForcing);
+        return new Deed(deed.entry(), deed.key(), deed.time(), deed.withReservation(), deed.entry() < lastForcing);
     }
 
     /** Returns false if the entry shows by itself that it was never committed. */
     private boolean apply(int number, Entry entry) {
         long before = copy.clock();
         SlotMap slotsBefore = copy.slots();
-        List<Attempt> undecided = attemptsOf(entry).stream().filter(attempt -> decidedClaim(attempt) == 0).toList();
+        List<Attempt> undecided = attemptsOf(entry).stream().filter(attempt -> decidedReservation(attempt) == 0).toList();
         copy.state.book.watcher = (id, kind, currency, isHome) -> rows
                 .add(new NewRow(number, id, kind, currency, isHome));
         int forcedQuorums = copy.forcedQuorums();
@@ -86,21 +86,21 @@ public final class TailRehearsal {
         copy.end();
         List<Deed> made = new ArrayList<>();
         for (Attempt attempt : undecided) {
-            long time = decidedClaim(attempt);
+            long time = decidedReservation(attempt);
             if (time != 0)
-                made.add(new Deed(number, attempt.key, time, attempt.claimTime == 0 && time > before, false));
+                made.add(new Deed(number, attempt.key, time, attempt.reservationTime == 0 && time > before, false));
         }
-        if (made.stream().anyMatch(deed -> lacksItsClaim(deed, slotsBefore))) return false;
+        if (made.stream().anyMatch(deed -> lacksItsReservation(deed, slotsBefore))) return false;
         deeds.addAll(made);
         return true;
     }
 
-    /** A deposed leader may be sent the second step of a claim that its successor made. */
-    private boolean lacksItsClaim(Deed deed, SlotMap slotsBefore) {
+    /** A deposed leader may be sent the second step of a reservation that its successor made. */
+    private boolean lacksItsReservation(Deed deed, SlotMap slotsBefore) {
         int slot = deed.key().slot();
-        Claim claim = copy.state.keys.claim(RowKeys.key(deed.key()));
+        KeyReservation reservation = copy.state.keys.reservation(RowKeys.key(deed.key()));
         boolean isOwnKey = copy.state.ownedSlots.owns(slot) || slotsBefore.shardOf(slot) == copy.state.ownedSlots.shard;
-        return isOwnKey && (claim == null || claim.time() != deed.time());
+        return isOwnKey && (reservation == null || reservation.time() != deed.time());
     }
 
     /** It notes the entry's lapses on the way. */
@@ -111,10 +111,10 @@ public final class TailRehearsal {
             Frames.open(in);
             while (in.hasMore()) {
                 switch (Frames.COMMANDS.read(in)) {
-                    case Command.ClaimKey claim -> attempts.add(new Attempt(claim.key(), 0));
-                    case Command.Execute execute -> attempts.add(new Attempt(execute.key(), execute.claimTime()));
-                    case Command.Renew(var claim, long old) -> attempts.add(replacing(claim.key(), old));
-                    case Command.Redirect(var claim, long old) -> attempts.add(replacing(claim.key(), old));
+                    case Command.ReserveKey reservation -> attempts.add(new Attempt(reservation.key(), 0));
+                    case Command.Execute execute -> attempts.add(new Attempt(execute.key(), execute.reservationTime()));
+                    case Command.Renew(var reservation, long old) -> attempts.add(replacing(reservation.key(), old));
+                    case Command.Redirect(var reservation, long old) -> attempts.add(replacing(reservation.key(), old));
                     default -> {
                     }
                 }
@@ -123,17 +123,17 @@ public final class TailRehearsal {
         return attempts;
     }
 
-    private Attempt replacing(KeyHash key, long claimTime) {
-        lapses.add(new Tail.Lapse(key, claimTime));
+    private Attempt replacing(KeyHash key, long reservationTime) {
+        lapses.add(new Tail.Lapse(key, reservationTime));
         return new Attempt(key, 0);
     }
 
-    /** The time of the attempt's claim if that has a result here which will always decide its key, and otherwise 0. */
-    private long decidedClaim(Attempt attempt) {
-        if (attempt.claimTime == 0) return RivalResults.decidedClaim(copy.state.keys, attempt.key);
-        KeyResult result = copy.state.keys.result(attempt.key, attempt.claimTime);
-        boolean decides = result != null && (RivalResults.impliesItsClaim(result)
-                || RivalResults.decidedClaim(copy.state.keys, attempt.key) == attempt.claimTime);
-        return decides ? attempt.claimTime : 0;
+    /** The time of the attempt's reservation if that has a result here which will always decide its key, and otherwise 0. */
+    private long decidedReservation(Attempt attempt) {
+        if (attempt.reservationTime == 0) return RivalResults.decidedReservation(copy.state.keys, attempt.key);
+        KeyResult result = copy.state.keys.result(attempt.key, attempt.reservationTime);
+        boolean decides = result != null && (RivalResults.impliesItsReservation(result)
+                || RivalResults.decidedReservation(copy.state.keys, attempt.key) == attempt.reservationTime);
+        return decides ? attempt.reservationTime : 0;
     }
 }

@@ -6,8 +6,8 @@
  * recovery, and last this one, which applies log entries and answers queries.
  *
  * <p>Invariants: every transaction, and so the sum of all stored balances, is zero in each currency; no part's rights
- * are negative, unless the account is unlimited; a key has at most one result for each claim; a shard acts as a home
- * or claims keys only for slots that it owns.
+ * are negative, unless the account is unlimited; a key has at most one result for each reservation; a shard acts as a home
+ * or reserves keys only for slots that it owns.
  *
  * <p>A payment's path reads and writes encoded bytes without their records: see {@code KeyedCommand}, {@code Account},
  * {@code Journal} and {@code KeyBook}. A change to one of those records must be made there too.

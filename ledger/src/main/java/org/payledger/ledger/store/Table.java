@@ -2,9 +2,9 @@ package org.payledger.ledger.store;
 
 /** A shard's tables. Stores may record a table's name, so names never change. */
 public enum Table {
-    /** Slot and key hash (18 bytes) to the key's claim, and its result if both were made in one step. One insert per keyed request; nearly every get misses. */
+    /** Slot and key hash (18 bytes) to the key's reservation, and its result if both were made in one step. One insert per keyed request; nearly every get misses. */
     CLAIMS(true),
-    /** Claim time and key hash (24 bytes) to any other result. One insert per request that took two steps, nearly in order. */
+    /** Reservation time and key hash (24 bytes) to any other result. One insert per request that took two steps, nearly in order. */
     RESULTS(true),
     /** Slot and account id to this shard's sub-account. Read and rewritten by each posting. */
     ACCOUNTS(false),

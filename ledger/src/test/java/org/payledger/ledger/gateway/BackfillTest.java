@@ -200,7 +200,7 @@ final class BackfillTest extends LedgerScript {
     }
 
     @Test
-    void aUseIsKnownThoughVersion5MovedItsClaimBeforeTheWalkHadReadIt() {
+    void aUseIsKnownThoughVersion5MovedItsReservationBeforeTheWalkHadReadIt() {
         open(RuleVersion.V0_3);
         pay(key);
         enter(RuleVersion.V0_5);

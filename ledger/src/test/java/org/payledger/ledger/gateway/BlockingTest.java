@@ -12,7 +12,7 @@ import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.IfShort;
 import org.payledger.ledger.model.Leg;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
@@ -22,26 +22,26 @@ import org.payledger.ledger.protocol.Command;
 final class BlockingTest extends CardScript {
     private final String ann = customer(1, 1000);
 
-    private static Order set(String account, AccountStatus status) {
-        return new Order.Update(account, status, Metadata.NONE);
+    private static Operation set(String account, AccountStatus status) {
+        return new Operation.Update(account, status, Metadata.NONE);
     }
 
-    private void assertBlocked(Order order) {
-        assertThat(reason(submit(order))).isEqualTo(Refusal.Reason.ACCOUNT_BLOCKED);
+    private void assertBlocked(Operation operation) {
+        assertThat(reason(submit(operation))).isEqualTo(Refusal.Reason.ACCOUNT_BLOCKED);
     }
 
     @Test
     void whateverACallerAsksThatDebitsItIsRefusedUntilItIsActiveAgain() {
         Recorded topUp = applied(transfer(BANK, ann, 10));
-        Recorded hold = applied(new Order.Hold(ann, shop, 10, USD, 600, Metadata.NONE));
+        Recorded hold = applied(new Operation.Hold(ann, shop, 10, USD, 600, Metadata.NONE));
         applied(set(ann, AccountStatus.DEBITS_BLOCKED));
-        List<Order> debits = List.of(payment(ann, shop, 1, 0), transfer(ann, BANK, 1),
-                new Order.Reversal(topUp.id(), Metadata.NONE),
-                new Order.Hold(ann, shop, 1, USD, 600, Metadata.NONE),
-                new Order.Capture(hold.id(), 1, 0, Metadata.NONE),
-                new Order.Transfer(ann, BANK, 5, USD, Metadata.NONE, IfShort.MOVE_LESS),
+        List<Operation> debits = List.of(payment(ann, shop, 1, 0), transfer(ann, BANK, 1),
+                new Operation.Reversal(topUp.id(), Metadata.NONE),
+                new Operation.Hold(ann, shop, 1, USD, 600, Metadata.NONE),
+                new Operation.Capture(hold.id(), 1, 0, Metadata.NONE),
+                new Operation.Transfer(ann, BANK, 5, USD, Metadata.NONE, IfShort.MOVE_LESS),
                 // This one runs on the other payer's home.
-                new Order.Legs(List.of(new Leg(ann, USD, -1), new Leg(customer(2, 10), USD, -2), new Leg(shop, USD, 3)),
+                new Operation.Legs(List.of(new Leg(ann, USD, -1), new Leg(customer(2, 10), USD, -2), new Leg(shop, USD, 3)),
                         Metadata.NONE));
         debits.forEach(this::assertBlocked);
         assertBlocked(transfer(ann, BANK, 1_000_000));
@@ -58,7 +58,7 @@ final class BlockingTest extends CardScript {
         applied(set(shop, AccountStatus.DEBITS_BLOCKED));
         applied(refund(payment, "re", 100, null, null));
         notify(payment, Fact.Type.DISPUTE_LOST, "dp", 900);
-        applied(new Order.Transfer(shop, PROCESSOR, 15, USD, Metadata.NONE, IfShort.OWE));
+        applied(new Operation.Transfer(shop, PROCESSOR, 15, USD, Metadata.NONE, IfShort.OWE));
         confirmedOn(shard, 20);
         sweepAfter(1_000_000);
         assertThat(figures(shop)).containsExactly(5L, 0L, 0L, 5L);
@@ -67,15 +67,15 @@ final class BlockingTest extends CardScript {
     @Test
     void aBlockedCustomerCanStillPayByCard() {
         applied(set(ann, AccountStatus.DEBITS_BLOCKED));
-        Recorded hold = applied(new Order.Hold(ann, shop, 10, USD, 600, Metadata.NONE, "acme"));
-        applied(new Order.Capture(hold.id(), 10, 0, Metadata.NONE));
+        Recorded hold = applied(new Operation.Hold(ann, shop, 10, USD, 600, Metadata.NONE, "acme"));
+        applied(new Operation.Capture(hold.id(), 10, 0, Metadata.NONE));
     }
 
     @Test
     void aCaptureAndADebitThatNeedsNoRightsStillPassTheHomeWhereverThatIs() {
-        Recorded hold = applied(new Order.Hold(ann, shop, 10, USD, 600, Metadata.NONE));
+        Recorded hold = applied(new Operation.Hold(ann, shop, 10, USD, 600, Metadata.NONE));
         String bank = create(on(1, "bank"), AccountKind.UNLIMITED_INTERNAL, USD, 0, 0);
-        Order elsewhere = new Order.Legs(
+        Operation elsewhere = new Operation.Legs(
                 List.of(new Leg(bank, USD, -1), new Leg(customer(2, 10), USD, -2), new Leg(shop, USD, 3)),
                 Metadata.NONE);
         applied(elsewhere);
@@ -84,9 +84,9 @@ final class BlockingTest extends CardScript {
         applied(set(ann, AccountStatus.DEBITS_BLOCKED));
         move(bank, 0);
         assertBlocked(elsewhere);
-        assertBlocked(new Order.Capture(hold.id(), 10, 0, Metadata.NONE));
+        assertBlocked(new Operation.Capture(hold.id(), 10, 0, Metadata.NONE));
         applied(set(ann, AccountStatus.ACTIVE));
-        applied(new Order.Capture(hold.id(), 10, 0, Metadata.NONE));
+        applied(new Operation.Capture(hold.id(), 10, 0, Metadata.NONE));
     }
 
     @Test
@@ -102,7 +102,7 @@ final class BlockingTest extends CardScript {
     @Test
     void anUpdatesSecondStepFollowsTheSlotAndALateCopyDoesNothingWhenTheSlotComesBack() {
         String key = newKeyOn(3);
-        Order block = set(ann, AccountStatus.DEBITS_BLOCKED);
+        Operation block = set(ann, AccountStatus.DEBITS_BLOCKED);
         HoldingPort port = new HoldingPort(world.newPort());
         var held = port.hold(1, Command.Execute.class::isInstance);
         var late = new Gateway(port, gateway.rules(), world::map).submit(key, block);

@@ -12,14 +12,14 @@ import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Notice;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Recorded;
 
 /** A card's hold reserves nothing, and its notices are about its capture. */
 final class CardHoldsTest extends CardScript {
     private static final Metadata CART = new Metadata(List.of(new Metadata.Label("cart", "7")));
 
-    private final Order authorisation = new Order.Hold("", shop, 1000, USD, 7 * 86_400, CART, "acme");
+    private final Operation authorisation = new Operation.Hold("", shop, 1000, USD, 7 * 86_400, CART, "acme");
 
     @Test
     void aChargeThatNamesAHoldsKeyWaitsForDaysAndConfirmsItsCapture() {
@@ -33,7 +33,7 @@ final class CardHoldsTest extends CardScript {
         assertThat(figures(shop)).containsOnly(0L);
         assertThat(openCases()).isEmpty();
 
-        Recorded payment = applied(new Order.Capture(hold.id(), 800, 0, Metadata.NONE));
+        Recorded payment = applied(new Operation.Capture(hold.id(), 800, 0, Metadata.NONE));
         assertThat(((Cause.Payment) payment.cause()).metadata()).isEqualTo(CART);
         assertThat(figures(shop)).containsExactly(700L, 0L, 0L, 700L);
         assertThat(figures(PROCESSOR)).containsExactly(-800L, 0L, 0L, -800L);
@@ -42,7 +42,7 @@ final class CardHoldsTest extends CardScript {
     @Test
     void aChargeThatNamesACapturedHoldConfirmsItsPayment() {
         Recorded hold = value(submit("auth", authorisation));
-        applied(new Order.Capture(hold.id(), 800, 0, Metadata.NONE));
+        applied(new Operation.Capture(hold.id(), 800, 0, Metadata.NONE));
         assertThat(figures(shop)).containsExactly(800L, 800L, 0L, 0L);
         assertThat(world.await(gateway.notifyByKey("auth", captured("ch", 800), () -> true)))
                 .isEqualTo(Delivery.APPLIED);
@@ -58,7 +58,7 @@ final class CardHoldsTest extends CardScript {
         if (expires) {
             sweepAfter(8 * DAY);
         } else {
-            applied(new Order.Release(hold.id()));
+            applied(new Operation.Release(hold.id()));
         }
         assertThat(notify(hold, captured("ch", 800))).isEqualTo(Delivery.UNKNOWN_PAYMENT);
         assertThat(world.await(gateway.cases(true, null, 10)).data()).singleElement()
@@ -69,8 +69,8 @@ final class CardHoldsTest extends CardScript {
     @Test
     void aCardsHoldLeavesItsCustomersFundsAloneEvenOnceItHasExpired() {
         String ann = customer(1, 100);
-        applied(new Order.Hold(ann, shop, 30, USD, 86_400, Metadata.NONE));
-        applied(new Order.Hold(ann, shop, 5000, USD, 1, Metadata.NONE, "acme"));
+        applied(new Operation.Hold(ann, shop, 30, USD, 86_400, Metadata.NONE));
+        applied(new Operation.Hold(ann, shop, 5000, USD, 1, Metadata.NONE, "acme"));
         assertThat(account(ann).available()).isEqualTo(70);
         world.pass(5_000_000);
         assertThat(account(ann).available()).isEqualTo(70);

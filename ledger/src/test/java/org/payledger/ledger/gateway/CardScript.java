@@ -15,7 +15,7 @@ import org.payledger.ledger.model.IfShort;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Notice;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.Split;
@@ -36,8 +36,8 @@ abstract class CardScript extends LedgerScript {
                 .orElseThrow();
     }
 
-    Order card(long amount, long fee) {
-        return new Order.Sale(List.of(new Split(shop, amount, fee)), false, "acme", null, USD, Metadata.NONE);
+    Operation card(long amount, long fee) {
+        return new Operation.Sale(List.of(new Split(shop, amount, fee)), false, "acme", null, USD, Metadata.NONE);
     }
 
     Recorded cardOn(int shard, long amount, long fee) {
@@ -62,16 +62,16 @@ abstract class CardScript extends LedgerScript {
         return new Notice.Captured(Charge.own(charge, total));
     }
 
-    static Order refund(Recorded payment, String id, long amount, @Nullable IfShort ifShort,
+    static Operation refund(Recorded payment, String id, long amount, @Nullable IfShort ifShort,
             @Nullable String merchant) {
-        return new Order.Refund(payment.id(), id, amount, Metadata.NONE, ifShort, merchant);
+        return new Operation.Refund(payment.id(), id, amount, Metadata.NONE, ifShort, merchant);
     }
 
-    Order payOut(long most) {
-        return new Order.Transfer(shop, BANK, most, USD, Metadata.NONE, IfShort.MOVE_LESS);
+    Operation payOut(long most) {
+        return new Operation.Transfer(shop, BANK, most, USD, Metadata.NONE, IfShort.MOVE_LESS);
     }
 
-    long moved(Order transfer) {
+    long moved(Operation transfer) {
         return applied(transfer).entries().getLast().amount();
     }
 

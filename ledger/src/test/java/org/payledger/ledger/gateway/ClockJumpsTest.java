@@ -15,7 +15,7 @@ import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
@@ -30,60 +30,60 @@ final class ClockJumpsTest extends LedgerScript {
     private final String ann = customer(0, 1000);
     private final String shop = merchant(2);
     private final String key = keyOn(1);
-    private final Order order = payment(ann, shop, 100, 0);
+    private final Operation operation = payment(ann, shop, 100, 0);
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aKeyLastsItsRetentionInRealTime(boolean restart) {
-        Recorded first = value(submit(key, order));
+        Recorded first = value(submit(key, operation));
         sweepAfter(10 * DAY);
         setDates(YEAR);
         if (restart) IntStream.range(0, 4).forEach(world::restart);
         sweepAfter(0);
-        assertThat(submit(key, order)).isEqualTo(new Outcome.Applied<>(first, true));
+        assertThat(submit(key, operation)).isEqualTo(new Outcome.Applied<>(first, true));
         setDates(0);
         sweepAfter(21 * DAY);
-        assertThat(submit(key, order)).isEqualTo(new Outcome.Applied<>(first, true));
+        assertThat(submit(key, operation)).isEqualTo(new Outcome.Applied<>(first, true));
         sweepAfter(2 * DAY);
-        assertThat(submit(key, order).replayed()).isFalse();
+        assertThat(submit(key, operation).replayed()).isFalse();
     }
 
     @Test
     void manyJumpsOfTheClocksExpireNoKey() {
-        Recorded first = value(submit(key, order));
+        Recorded first = value(submit(key, operation));
         for (int jump = 1; jump < 50; jump++) {
             setDates(jump * 3L * DAY);
             world.age(0);
-            assertThat(value(submit(key, order))).isEqualTo(first);
+            assertThat(value(submit(key, operation))).isEqualTo(first);
         }
     }
 
     @Test
     void keysStillExpireAmongManyGaps() {
-        value(submit(key, order));
+        value(submit(key, operation));
         for (int step = 1; step < 140; step++) {
             setDates(step * DAY);
             world.age(DAY / 4);
         }
-        assertThat(submit(key, order).replayed()).isFalse();
+        assertThat(submit(key, operation).replayed()).isFalse();
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aRequestThatIsUnderWayIsFinishedWithItsEarlyFacts(boolean restart) {
         world.await(gateway.notifyByKey(key, new Fact(Fact.Type.REFUND_SUCCEEDED, "r", 40)));
-        claimOnly();
+        reserveOnly();
         setDates(YEAR);
         if (restart) IntStream.range(0, 4).forEach(world::restart);
         sweepAfter(0);
-        assertThat(value(submit(key, order))).isEqualTo(value(submit(key, order)));
+        assertThat(value(submit(key, operation))).isEqualTo(value(submit(key, operation)));
         assertThat(balance(ann)).isEqualTo(940);
         assertThat(openCases()).isEmpty();
     }
 
     @Test
     void aFactThatMissesItsKeysRenewalIsAppliedBeforeItIsAcknowledged() {
-        claimOnly();
+        reserveOnly();
         setDates(2 * DAY);
         sweepAfter(0);
         var port = new HoldingPort(world.newPort());
@@ -91,7 +91,7 @@ final class ClockJumpsTest extends LedgerScript {
         var slow = new Gateway(port, LedgerRules.defaults(1), () -> SlotMap.even(4));
         var delivery = slow.notifyByKey(key, new Fact(Fact.Type.REFUND_SUCCEEDED, "r", 40));
         Runnable release = world.await(held);
-        value(submit(key, order));
+        value(submit(key, operation));
         release.run();
         assertThat(world.await(delivery)).isEqualTo(Delivery.APPLIED);
         assertThat(balance(ann)).isEqualTo(940);
@@ -100,15 +100,15 @@ final class ClockJumpsTest extends LedgerScript {
         assertThat(openCases()).isEmpty();
     }
 
-    /** Otherwise the claim, which has aged meanwhile, could be forgotten just after the payment. */
+    /** Otherwise the reservation, which has aged meanwhile, could be forgotten just after the payment. */
     @Test
     void downtimeStillEndsTheWindow() {
-        claimOnly();
+        reserveOnly();
         world.pass(31 * DAY);
         world.restart(0);
-        assertThat(reason(submit(key, order))).isEqualTo(Refusal.Reason.IDEMPOTENCY_KEY_EXPIRED);
+        assertThat(reason(submit(key, operation))).isEqualTo(Refusal.Reason.IDEMPOTENCY_KEY_EXPIRED);
         world.await(gateway.moveSlots(0, SlotMap.SLOTS, 0));
-        assertThat(reason(submit(key, order))).isEqualTo(Refusal.Reason.IDEMPOTENCY_KEY_EXPIRED);
+        assertThat(reason(submit(key, operation))).isEqualTo(Refusal.Reason.IDEMPOTENCY_KEY_EXPIRED);
     }
 
     @Test
@@ -126,7 +126,7 @@ final class ClockJumpsTest extends LedgerScript {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aHoldThatAJumpHasCarriedPastItsTimeMustBePlacedAgain(boolean restart) {
-        Order capture = new Order.Capture(hold(600).id(), 100, 0, Metadata.NONE);
+        Operation capture = new Operation.Capture(hold(600).id(), 100, 0, Metadata.NONE);
         setDates(YEAR);
         if (restart) IntStream.range(0, 4).forEach(world::restart);
         sweepAfter(0);
@@ -136,7 +136,7 @@ final class ClockJumpsTest extends LedgerScript {
         sweepAfter(500_000_000);
         assertThat(held()).isEqualTo(100);
         assertWaitsUntilVoided(world, gateway, capture);
-        applied(new Order.Capture(hold(600).id(), 100, 0, Metadata.NONE));
+        applied(new Operation.Capture(hold(600).id(), 100, 0, Metadata.NONE));
         sweepAfter(200_000_000);
         assertThat(held()).isZero();
         assertThat(balance(shop)).isEqualTo(100);
@@ -147,7 +147,7 @@ final class ClockJumpsTest extends LedgerScript {
         Recorded hold = hold(600);
         world.setDate(3, 6 * DAY);
         sweepAfter(0);
-        assertWaitsUntilVoided(world, gateway, new Order.Capture(hold.id(), 100, 0, Metadata.NONE));
+        assertWaitsUntilVoided(world, gateway, new Operation.Capture(hold.id(), 100, 0, Metadata.NONE));
     }
 
     /** This is also what a suspended machine sees, whose date is right. */
@@ -160,10 +160,10 @@ final class ClockJumpsTest extends LedgerScript {
         hold(600);
         setDates(YEAR);
         sweepAfter(280_000_000);
-        applied(new Order.Release(voided.id()));
+        applied(new Operation.Release(voided.id()));
         assertThat(held()).isEqualTo(200);
         world.pass(10_000_000);
-        assertThat(reason(submit(new Order.Capture(first.id(), 100, 0, Metadata.NONE))))
+        assertThat(reason(submit(new Operation.Capture(first.id(), 100, 0, Metadata.NONE))))
                 .isEqualTo(Refusal.Reason.HOLD_ENDED);
         sweepAfter(290_000_000);
         assertThat(held()).isEqualTo(100);
@@ -173,9 +173,9 @@ final class ClockJumpsTest extends LedgerScript {
 
     @Test
     void aRestartWithClocksTwoHoursAheadEndsNoHold() {
-        Order capture = new Order.Capture(hold(3600).id(), 100, 0, Metadata.NONE);
+        Operation capture = new Operation.Capture(hold(3600).id(), 100, 0, Metadata.NONE);
         restartWithDates(DAY / 12);
-        assertThat(applied(order).time()).isGreaterThan(world.date(0) - 1_000_000);
+        assertThat(applied(operation).time()).isGreaterThan(world.date(0) - 1_000_000);
         assertThat(held()).isEqualTo(100);
         restartWithDates(0);
         assertWaitsUntilVoided(world, gateway, capture);
@@ -183,7 +183,7 @@ final class ClockJumpsTest extends LedgerScript {
 
     @Test
     void afterDowntimeAHoldHasTheRestOfItsTimeButCannotBeCapturedLate() {
-        Order capture = new Order.Capture(hold(600).id(), 100, 0, Metadata.NONE);
+        Operation capture = new Operation.Capture(hold(600).id(), 100, 0, Metadata.NONE);
         world.pass(DAY);
         restartWithDates(0);
         assertThatThrownBy(() -> submit(key, capture)).isInstanceOf(Unavailable.class);
@@ -196,11 +196,11 @@ final class ClockJumpsTest extends LedgerScript {
     @ParameterizedTest
     @CsvSource({"0, 0", "0, 1", "1, 0", "1, 1", "1, 3"})
     void afterDowntimeNoDebitIsRefusedThatTheExpiredHoldWouldPay(int holdShard, int debitShard) {
-        value(submit(on(holdShard, "hold"), new Order.Hold(ann, merchant(holdShard), 100, USD, 600, Metadata.NONE)));
+        value(submit(on(holdShard, "hold"), new Operation.Hold(ann, merchant(holdShard), 100, USD, 600, Metadata.NONE)));
         hold(30 * 86_400);
         stopFor(DAY);
         String payee = create(on(debitShard, "payee"), AccountKind.CUSTOMER, USD, 0, 0);
-        Order debit = transfer(ann, payee, 900);
+        Operation debit = transfer(ann, payee, 900);
         assertThatThrownBy(() -> submit(keyOn(debitShard), debit)).hasMessageContaining("the time is in doubt");
         assertThat(reason(submit(transfer(ann, payee, 901)))).isEqualTo(Refusal.Reason.INSUFFICIENT_FUNDS);
         sweepAfter(600_000_000);
@@ -227,7 +227,7 @@ final class ClockJumpsTest extends LedgerScript {
         world.pass(20_000_000);
         restartWithDates(offset);
         long placed = world.date(0) - offset;
-        Order capture = new Order.Capture(hold(700).id(), 100, 0, Metadata.NONE);
+        Operation capture = new Operation.Capture(hold(700).id(), 100, 0, Metadata.NONE);
         world.pass(20_000_000);
         restartWithDates(offset);
         restartWithDates(0);
@@ -269,7 +269,7 @@ final class ClockJumpsTest extends LedgerScript {
         sweepAfter(0);
         hold(600);
         restartWithDates(YEAR);
-        Order all = payment(ann, shop, 1000, 0);
+        Operation all = payment(ann, shop, 1000, 0);
         assertThatThrownBy(() -> submit(key, all)).hasMessageContaining("the time is in doubt");
         restartWithDates(0);
         assertThat(reason(submit(key, all))).isEqualTo(Refusal.Reason.INSUFFICIENT_FUNDS);
@@ -277,7 +277,7 @@ final class ClockJumpsTest extends LedgerScript {
 
     @Test
     void aClockThatIsSlightlyBehindDatesNoCaptureAfterItsHoldsExpiry() {
-        Order capture = new Order.Capture(hold(600).id(), 100, 0, Metadata.NONE);
+        Operation capture = new Operation.Capture(hold(600).id(), 100, 0, Metadata.NONE);
         stopFor(60_000_000);
         sweepAfter(528_200_000);
         world.setDate(0, -800_000);
@@ -287,16 +287,16 @@ final class ClockJumpsTest extends LedgerScript {
     @Test
     void aDateOverAWeekAheadIsIgnoredUntilAnOperatorMovesTheTime() {
         sweepAfter(0);
-        long stopped = applied(order).time();
+        long stopped = applied(operation).time();
         restartWithDates(8 * DAY);
         assertThat(world.lagMicros(0)).isGreaterThan(7 * DAY);
-        assertThat(applied(new Order.Capture(hold(600).id(), 100, 0, Metadata.NONE)).time())
+        assertThat(applied(new Operation.Capture(hold(600).id(), 100, 0, Metadata.NONE)).time())
                 .isBetween(stopped, stopped + 60_000_000);
         hold(600);
         world.await(gateway.advanceTime(world.date(0)));
         sweepAfter(0);
         assertThat(world.lagMicros(0)).isZero();
-        assertThat(applied(order).time()).isGreaterThan(stopped + 8 * DAY);
+        assertThat(applied(operation).time()).isGreaterThan(stopped + 8 * DAY);
         assertThat(held()).isEqualTo(100);
     }
 
@@ -305,8 +305,8 @@ final class ClockJumpsTest extends LedgerScript {
     void whileTheTimeLagsNoHoldIsCapturedLate(boolean placedMeanwhile) {
         sweepAfter(0);
         if (placedMeanwhile) stopFor(8 * DAY);
-        Order late = new Order.Capture(hold(600).id(), 100, 0, Metadata.NONE);
-        Order timely = new Order.Capture(hold(30 * 86_400).id(), 100, 0, Metadata.NONE);
+        Operation late = new Operation.Capture(hold(600).id(), 100, 0, Metadata.NONE);
+        Operation timely = new Operation.Capture(hold(30 * 86_400).id(), 100, 0, Metadata.NONE);
         stopFor(placedMeanwhile ? DAY : 8 * DAY);
 
         assertThatThrownBy(() -> submit(key, late)).isInstanceOf(Unavailable.class);
@@ -319,8 +319,8 @@ final class ClockJumpsTest extends LedgerScript {
     void aHoldThatIsPlacedWhileTheTimeLagsCanBeCapturedOnceItHasCaughtUp() {
         sweepAfter(0);
         stopFor(8 * DAY);
-        Order timely = new Order.Capture(hold(3600).id(), 100, 0, Metadata.NONE);
-        Order late = new Order.Capture(hold(3600).id(), 100, 0, Metadata.NONE);
+        Operation timely = new Operation.Capture(hold(3600).id(), 100, 0, Metadata.NONE);
+        Operation late = new Operation.Capture(hold(3600).id(), 100, 0, Metadata.NONE);
         setDates(0);
         applied(timely);
         stopFor(DAY / 12);
@@ -331,7 +331,7 @@ final class ClockJumpsTest extends LedgerScript {
     void makingUpUnderASecondOfLagDatesNoCaptureAfterItsHoldsExpiry() {
         sweepAfter(0);
         restartWithDates(YEAR);
-        Order capture = new Order.Capture(hold(600).id(), 100, 0, Metadata.NONE);
+        Operation capture = new Operation.Capture(hold(600).id(), 100, 0, Metadata.NONE);
         long lag = world.date(0) - YEAR - world.shard(0).clock();
         IntStream.range(0, 4).forEach(shard -> world.setDate(shard, 800_000 - lag));
         world.pass(599_500_000);
@@ -342,7 +342,7 @@ final class ClockJumpsTest extends LedgerScript {
     void aLagThatWasAWrongDateExcusesNoLaterStop() {
         sweepAfter(0);
         restartWithDates(YEAR);
-        Order late = new Order.Capture(hold(3600).id(), 100, 0, Metadata.NONE);
+        Operation late = new Operation.Capture(hold(3600).id(), 100, 0, Metadata.NONE);
         restartWithDates(0);
         stopFor(DAY / 12);
         assertThatThrownBy(() -> submit(key, late)).isInstanceOf(Unavailable.class);
@@ -356,8 +356,8 @@ final class ClockJumpsTest extends LedgerScript {
             setDates(-DAY);
             sweepAfter(DAY / 24);
         }
-        Order timely = new Order.Capture(hold(6400).id(), 100, 0, Metadata.NONE);
-        Order late = new Order.Capture(hold(6400).id(), 100, 0, Metadata.NONE);
+        Operation timely = new Operation.Capture(hold(6400).id(), 100, 0, Metadata.NONE);
+        Operation late = new Operation.Capture(hold(6400).id(), 100, 0, Metadata.NONE);
         setDates(-DAY);
         sweepAfter(3_200_000_000L);
         sweepAfter(3_180_000_000L);
@@ -382,7 +382,7 @@ final class ClockJumpsTest extends LedgerScript {
         sweepAfter(3_200_000_000L);
         setDates(0);
         sweepAfter(end - world.date(0) - 10_000_000);
-        Order all = payment(ann, shop, 1000, 0);
+        Operation all = payment(ann, shop, 1000, 0);
         if (placedMeanwhile) assertThatThrownBy(() -> submit(key, all)).hasMessageContaining("the time is in doubt");
         else
             assertThat(reason(submit(key, all))).isEqualTo(Refusal.Reason.INSUFFICIENT_FUNDS);
@@ -404,10 +404,10 @@ final class ClockJumpsTest extends LedgerScript {
     }
 
     @Test
-    void aShardThatIsAddedLaterKeepsAClaimForTheRestOfItsLife() {
+    void aShardThatIsAddedLaterKeepsAReservationForTheRestOfItsLife() {
         World grown = new World(1, LedgerRules.defaults(1), 1, 1);
         Gateway caller = grown.newGateway();
-        Order topUp = transfer("funding:USD", "fees:USD", 5);
+        Operation topUp = transfer("funding:USD", "fees:USD", 5);
         grown.await(caller.submit(key, topUp));
         grown.pass(20 * DAY);
         grown.setDate(0, 6 * DAY);
@@ -420,7 +420,7 @@ final class ClockJumpsTest extends LedgerScript {
     }
 
     private Recorded hold(long seconds) {
-        return applied(new Order.Hold(ann, shop, 100, USD, seconds, Metadata.NONE));
+        return applied(new Operation.Hold(ann, shop, 100, USD, seconds, Metadata.NONE));
     }
 
     private long held() {
@@ -436,9 +436,9 @@ final class ClockJumpsTest extends LedgerScript {
         }
     }
 
-    private void claimOnly() {
+    private void reserveOnly() {
         world.setReachable(0, false);
-        assertThatThrownBy(() -> submit(key, order)).isInstanceOf(Unavailable.class);
+        assertThatThrownBy(() -> submit(key, operation)).isInstanceOf(Unavailable.class);
         world.setReachable(0, true);
     }
 

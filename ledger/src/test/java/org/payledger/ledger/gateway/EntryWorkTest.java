@@ -16,7 +16,7 @@ import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Split;
 
@@ -57,7 +57,7 @@ final class EntryWorkTest {
 
     @Test
     void manyFactsThatWaitForALargeCartPostOneDifferenceWithIt() {
-        Order cart = cart();
+        Operation cart = cart();
         each(2001, i -> ledger.gateway.notifyByKey("order",
                 Story.notice(i == 2000
                         ? "succeed charge=c currency=EUR"
@@ -74,14 +74,14 @@ final class EntryWorkTest {
     @ValueSource(booleans = {false, true})
     void waitingFactsOfManyChargesWriteTheirPaymentAndItsExceptionsOnce(boolean byHold) {
         Recorded hold = LedgerScript
-                .value(ledger.submit(new Order.Hold("", "shop", 30_000, "USD", 60, Metadata.NONE, "acme")));
+                .value(ledger.submit(new Operation.Hold("", "shop", 30_000, "USD", 60, Metadata.NONE, "acme")));
         IntFunction<String> step = i -> "refund captured=30000 amount=1 id=r" + i + " charge=c" + i % 100;
         if (byHold) report(hold, 200, step);
         else
             each(2000,
                     i -> ledger.gateway.notifyByKey("order", Story.notice(step.apply(i)), PrerequisiteFetcher.ALWAYS));
 
-        ledger.await(ledger.gateway.submit("order", new Order.Capture(hold.id(), 30_000, 0, Metadata.NONE, null)));
+        ledger.await(ledger.gateway.submit("order", new Operation.Capture(hold.id(), 30_000, 0, Metadata.NONE, null)));
 
         assertThat(ledger.mostFrameBytes).isLessThan(3 * MEGABYTE);
         assertThat(ledger.openKinds()).hasSize(99).containsOnly(Case.Kind.SECOND_CHARGE);
@@ -129,7 +129,7 @@ final class EntryWorkTest {
     void holdsWithWaitingFactsExpireAFewAtATime() {
         for (int hold = 0; hold < 100; hold++) {
             report(LedgerScript
-                    .value(ledger.submit(new Order.Hold("", "shop", 1000, "USD", 60, Metadata.NONE, "acme"))),
+                    .value(ledger.submit(new Operation.Hold("", "shop", 1000, "USD", 60, Metadata.NONE, "acme"))),
                     200, i -> "refund amount=1 id=r" + i);
         }
         ledger.mostFrameBytes = 0;
@@ -142,18 +142,18 @@ final class EntryWorkTest {
     @Test
     void aCaptureIsNotPutOffByItsOwnWaitingFacts() {
         Recorded hold = LedgerScript
-                .value(ledger.submit(new Order.Hold("", "shop", 3000, "USD", 60, Metadata.NONE, "acme")));
+                .value(ledger.submit(new Operation.Hold("", "shop", 3000, "USD", 60, Metadata.NONE, "acme")));
         report(hold, 5, i -> "refund amount=1 id=h" + i);
         each(2000, i -> ledger.gateway.notifyByKey("order", Story.notice("refund amount=1 id=r" + i),
                 PrerequisiteFetcher.ALWAYS));
-        ledger.await(ledger.gateway.submit("order", new Order.Capture(hold.id(), 3000, 0, Metadata.NONE, null)));
+        ledger.await(ledger.gateway.submit("order", new Operation.Capture(hold.id(), 3000, 0, Metadata.NONE, null)));
         assertThat(ledger.balance("shop")).isEqualTo(995);
     }
 
-    private Order cart() {
+    private Operation cart() {
         each(Split.MAX,
                 i -> ledger.gateway.createAccount(new AccountDefinition(seller(i), AccountKind.MERCHANT, "USD", 0, 0)));
-        return new Order.Sale(IntStream.range(0, Split.MAX).mapToObj(i -> new Split(seller(i), 10_000, 0)).toList(),
+        return new Operation.Sale(IntStream.range(0, Split.MAX).mapToObj(i -> new Split(seller(i), 10_000, 0)).toList(),
                 true,
                 "acme", null, "USD", Metadata.NONE);
     }

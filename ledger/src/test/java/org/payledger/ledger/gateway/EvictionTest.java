@@ -28,7 +28,7 @@ import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Notice;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
@@ -58,7 +58,7 @@ final class EvictionTest extends CardScript {
     void everyReadOfThePastIsTheSameOnceItHasLeftAndThawsNothing() {
         List<Recorded> made = new ArrayList<>();
         for (int i = 0; i < 150; i++) {
-            made.add(applied(new Order.Sale(List.of(new Split(shop, 100 + i, 1)), false, null, ann, USD,
+            made.add(applied(new Operation.Sale(List.of(new Split(shop, 100 + i, 1)), false, null, ann, USD,
                     new Metadata(List.of(), "order-" + i % 3))));
             made.add(applied(payment(ann, shop, 10, 1)));
             if (i % 2 == 0) confirm(made.get(i + 1));
@@ -109,15 +109,15 @@ final class EvictionTest extends CardScript {
     void aRefundThatFindsTheArchiveDownLeavesNoResultUnderItsKey(int keyShard) {
         Recorded paid = applied(payment(ann, shop, 100, 0));
         ageAndEvict(40 * DAY);
-        Order order = refund(paid, "", 30, null, null);
+        Operation operation = refund(paid, "", 30, null, null);
 
         archive.isDown = true;
-        assertThatThrownBy(() -> submit(keyOn(keyShard), order)).isInstanceOf(Unavailable.class);
+        assertThatThrownBy(() -> submit(keyOn(keyShard), operation)).isInstanceOf(Unavailable.class);
         assertThatThrownBy(() -> confirm(paid)).isInstanceOf(Unavailable.class);
         assertThatThrownBy(() -> world.await(gateway.find(paid.id()))).isInstanceOf(Unavailable.class);
 
         archive.isDown = false;
-        assertThat(submit(keyOn(keyShard), order)).isInstanceOfSatisfying(Outcome.Applied.class,
+        assertThat(submit(keyOn(keyShard), operation)).isInstanceOfSatisfying(Outcome.Applied.class,
                 first -> assertThat(first.replayed()).isFalse());
         confirm(paid);
         assertThat(balance(shop)).isEqualTo(70);
@@ -172,7 +172,7 @@ final class EvictionTest extends CardScript {
     @Test
     void holdsAndSlowChargesThatOutliveTheirEraEndWithoutTheArchive() {
         List<Recorded> holds = IntStream.range(0, 300)
-                .mapToObj(_ -> applied(new Order.Hold(ann, shop, 10, USD, 100 * 86_400, Metadata.NONE))).toList();
+                .mapToObj(_ -> applied(new Operation.Hold(ann, shop, 10, USD, 100 * 86_400, Metadata.NONE))).toList();
         Recorded slow = applied(payment(ann, shop, 5, 0));
         sweepAfter(30 * DAY);
         notify(slow, new Notice.Processing(Charge.own("ch_1", 0)));
@@ -180,7 +180,7 @@ final class EvictionTest extends CardScript {
         assertThat(floor()).isGreaterThanOrEqualTo(slow.position());
         archive.isDown = true;
 
-        applied(new Order.Capture(holds.getLast().id(), 10, 0, Metadata.NONE));
+        applied(new Operation.Capture(holds.getLast().id(), 10, 0, Metadata.NONE));
         sweepAfter(70 * DAY);
         assertThat(account(ann).available()).isEqualTo(999_985);
         assertThat(openCases()).containsExactly(Case.Kind.PENDING_TOO_LONG, Case.Kind.PENDING_TOO_LONG);
@@ -328,7 +328,7 @@ final class EvictionTest extends CardScript {
                 "large");
         List<Recorded> paid = new ArrayList<>();
         for (int i = 0; i < count; i++) {
-            paid.add(applied(new Order.Sale(List.of(new Split(shop, 10, 0)), false, null, ann, USD, metadata)));
+            paid.add(applied(new Operation.Sale(List.of(new Split(shop, 10, 0)), false, null, ann, USD, metadata)));
             if (i >= 100) confirm(paid.get(i - 100));
         }
         return paid;

@@ -11,7 +11,7 @@ import org.payledger.ledger.gateway.calls.Futures;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.Sequel;
@@ -101,7 +101,7 @@ final class ExpiredHoldsTest extends LedgerScript {
         world.await(gateway.calls.write(0, new Command.Tick()));
     }
 
-    private Order hold(String customer, long amount) {
-        return new Order.Hold(customer, shop, amount, USD, 60, Metadata.NONE);
+    private Operation hold(String customer, long amount) {
+        return new Operation.Hold(customer, shop, amount, USD, 60, Metadata.NONE);
     }
 }

@@ -19,7 +19,7 @@ import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Notice;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
@@ -80,18 +80,18 @@ final class HiddenStopsTest extends LedgerScript {
     void aStopThatIsLongerThanTheClocksAreBehindCountsInFull() {
         setDates(-15 * SECOND);
         Holds holds = new Holds();
-        Order lastBeforeTheStop = captureOf(39);
+        Operation lastBeforeTheStop = captureOf(39);
         stop(40 * SECOND, -15 * SECOND);
         assertThatThrownBy(() -> submit(lastBeforeTheStop)).isInstanceOf(Unavailable.class);
-        applied(new Order.Release(((Order.Capture) lastBeforeTheStop).hold()));
+        applied(new Operation.Release(((Operation.Capture) lastBeforeTheStop).hold()));
         holds.assertOnlyTheLongOneIsCaptured();
     }
 
     @Test
     void aStopStillCountsOnceSlowTimeHasCaughtUp() {
         setDates(-50 * SECOND);
-        Order late = captureOf(1030);
-        Order timely = captureOf(1050);
+        Operation late = captureOf(1030);
+        Operation timely = captureOf(1050);
         stop(40 * SECOND, -50 * SECOND);
         for (int step = 0; step < 100; step++) {
             world.pass(10 * SECOND);
@@ -143,8 +143,8 @@ final class HiddenStopsTest extends LedgerScript {
     /** The shard logs just what it would if it had restarted at once, with right clocks. */
     @Test
     void clocksThatGoBackByTheLengthOfAFullStopDoNotHideIt() {
-        Order late = captureOf(39);
-        Order timely = captureOf(43);
+        Operation late = captureOf(39);
+        Operation timely = captureOf(43);
         reboot(40 * SECOND, -40 * SECOND);
         world.await(gateway.submit("late", late).exceptionally(_ -> null));
         assertThat(balance(shop)).as("late captures").isZero();
@@ -159,7 +159,7 @@ final class HiddenStopsTest extends LedgerScript {
 
     @Test
     void onlyTheCapturesOfEarlierHoldsWaitForACheckOfTheClocks() {
-        Order earlier = captureOf(100);
+        Operation earlier = captureOf(100);
         reboot(SECOND, 0);
         applied(captureOf(100));
         applied(payment(ann, shop, 1, 0));
@@ -223,7 +223,7 @@ final class HiddenStopsTest extends LedgerScript {
     void aHoldWaitsIfTheClocksGoBackAndReturnDuringStops(long earlierJump) {
         stop(0, earlierJump);
         stop(0, 0);
-        Order capture = captureOf(20);
+        Operation capture = captureOf(20);
         for (int round = 0; round < 3; round++) {
             stop(0, -DAY);
             stop(0, 0);
@@ -237,7 +237,7 @@ final class HiddenStopsTest extends LedgerScript {
     void clocksThatGoBackAndReturnWhileTheNodesRunCostAHoldNothing(long earlierJump) {
         stop(0, earlierJump);
         stop(0, 0);
-        Order capture = captureOf(20);
+        Operation capture = captureOf(20);
         for (int round = 0; round < 3; round++) {
             setDates(-DAY);
             setDates(0);
@@ -249,7 +249,7 @@ final class HiddenStopsTest extends LedgerScript {
     @Test
     void aHoldWaitsIfClocksThatWereBehindArePutRightDuringAStop() {
         setDates(-DAY);
-        Order capture = captureOf(20);
+        Operation capture = captureOf(20);
         stop(0, 0);
         assertWaitsUntilVoided(world, gateway, capture);
     }
@@ -272,7 +272,7 @@ final class HiddenStopsTest extends LedgerScript {
     void leapsFromBeforeAnUpgradeAreNotTakenForALaterStop() {
         var old = new SmallLedger(RuleVersion.V0_5);
         old.stop(DAY, 0);
-        Order capture = old.captureOf("hold", 20);
+        Operation capture = old.captureOf("hold", 20);
         old.finalizeUpgrade();
         old.world.setDate(0, -HOUR);
         old.assertApplied(capture);
@@ -283,8 +283,8 @@ final class HiddenStopsTest extends LedgerScript {
     void clocksThatWereBehindBeforeAnUpgradeHideNoLaterStop(long stopSeconds, long offsetSeconds) {
         var old = new SmallLedger(RuleVersion.V0_5);
         old.stop(0, -DAY);
-        Order brief = old.captureOf("brief", 39);
-        Order lasting = old.captureOf("lasting", 43);
+        Operation brief = old.captureOf("brief", 39);
+        Operation lasting = old.captureOf("lasting", 43);
         old.finalizeUpgrade();
         old.stop(stopSeconds * SECOND, offsetSeconds * SECOND);
         // Clocks that are put right during a stop make it look a day long.
@@ -299,7 +299,7 @@ final class HiddenStopsTest extends LedgerScript {
     @Test
     void clocksThatGoBackBeforeAnUpgradeHideNoEarlierStop() {
         var old = new SmallLedger(RuleVersion.V0_5);
-        Order late = old.captureOf("brief", 50);
+        Operation late = old.captureOf("brief", 50);
         old.stop(20 * SECOND, 0);
         old.world.setDate(0, -20 * SECOND);
         old.world.await(old.caller.tick(0));
@@ -314,8 +314,8 @@ final class HiddenStopsTest extends LedgerScript {
         var old = new SmallLedger(RuleVersion.V0_5);
         old.stop(0, 365 * DAY);
         old.finalizeUpgrade();
-        Order brief = old.captureOf("brief", 39);
-        Order lasting = old.captureOf("lasting", 43);
+        Operation brief = old.captureOf("brief", 39);
+        Operation lasting = old.captureOf("lasting", 43);
         old.stop(0, -DAY);
         old.stop(40 * SECOND, 0);
         assertThatThrownBy(() -> old.assertApplied(brief)).isInstanceOf(Unavailable.class);
@@ -327,7 +327,7 @@ final class HiddenStopsTest extends LedgerScript {
         var grown = new SmallLedger(RuleVersion.LATEST);
         grown.stop(0, -DAY);
         grown.moveToTheSecondShard();
-        Order capture = grown.captureOf("hold", 20);
+        Operation capture = grown.captureOf("hold", 20);
         grown.stop(0, 0);
         assertWaitsUntilVoided(grown.world, grown.caller, capture);
     }
@@ -338,7 +338,7 @@ final class HiddenStopsTest extends LedgerScript {
         grown.stop(0, 4 * DAY);
         grown.moveToTheSecondShard();
         grown.world.await(grown.caller.confirmClocks());
-        Order capture = grown.captureOf("hold", 3600);
+        Operation capture = grown.captureOf("hold", 3600);
         grown.stop(0, 6 * DAY);
         grown.stop(0, 0);
         assertWaitsUntilVoided(grown.world, grown.caller, capture);
@@ -347,7 +347,7 @@ final class HiddenStopsTest extends LedgerScript {
     @Test
     void aHoldWaitsIfTheClocksArePastItsTimeAtAnUpgrade() {
         var old = new SmallLedger(RuleVersion.V0_5);
-        Order capture = old.captureOf("hold", 3600);
+        Operation capture = old.captureOf("hold", 3600);
         old.stop(0, 2 * DAY);
         old.finalizeUpgrade();
         old.stop(0, 0);
@@ -359,7 +359,7 @@ final class HiddenStopsTest extends LedgerScript {
     void whatIsKeptOfStopsAndJumpsEndsWithTheLongestHold() {
         live(13);
         int rows = registers();
-        Order capture = captureOf(Order.Hold.MAX_SECONDS);
+        Operation capture = captureOf(Operation.Hold.MAX_SECONDS);
         live(12);
         sweepAfter(5 * DAY);
         assertThat(account(ann).held().signum()).isOne();
@@ -379,11 +379,11 @@ final class HiddenStopsTest extends LedgerScript {
     }
 
     /** The hold is neither captured nor ended, until its caller voids it. */
-    static void assertWaitsUntilVoided(World in, Gateway caller, Order capture) {
-        TransactionId hold = ((Order.Capture) capture).hold();
+    static void assertWaitsUntilVoided(World in, Gateway caller, Operation capture) {
+        TransactionId hold = ((Operation.Capture) capture).hold();
         assertThatThrownBy(() -> in.await(caller.submit("wait " + hold, capture))).isInstanceOf(Unavailable.class)
                 .hasMessageContaining("the hold's");
-        value(in.await(caller.submit("void " + hold, new Order.Release(hold))));
+        value(in.await(caller.submit("void " + hold, new Operation.Release(hold))));
         assertThat(reason(in.await(caller.submit("wait " + hold, capture)))).isEqualTo(Refusal.Reason.HOLD_ENDED);
     }
 
@@ -430,20 +430,20 @@ final class HiddenStopsTest extends LedgerScript {
             caller = world.newGateway();
         }
 
-        Order captureOf(String key, long seconds) {
-            Order hold = new Order.Hold(ann, shop, 100, USD, seconds, Metadata.NONE);
-            return new Order.Capture(value(world.await(caller.submit(key, hold))).id(), 100, 0, Metadata.NONE);
+        Operation captureOf(String key, long seconds) {
+            Operation hold = new Operation.Hold(ann, shop, 100, USD, seconds, Metadata.NONE);
+            return new Operation.Capture(value(world.await(caller.submit(key, hold))).id(), 100, 0, Metadata.NONE);
         }
 
-        void assertApplied(Order capture) {
-            value(world.await(caller.submit("capture " + ((Order.Capture) capture).hold().position(), capture)));
+        void assertApplied(Operation capture) {
+            value(world.await(caller.submit("capture " + ((Operation.Capture) capture).hold().position(), capture)));
         }
     }
 
     /** A stop of 40 s outlasts one of these. */
     private final class Holds {
-        private final Order brief = captureOf(39);
-        private final Order lasting = captureOf(43);
+        private final Operation brief = captureOf(39);
+        private final Operation lasting = captureOf(43);
 
         void assertOnlyTheLongOneIsCaptured() {
             assertThatThrownBy(() -> submit(keyOn(1), brief)).isInstanceOf(Unavailable.class);
@@ -459,9 +459,9 @@ final class HiddenStopsTest extends LedgerScript {
         }
     }
 
-    private Order captureOf(long seconds) {
-        Order hold = new Order.Hold(ann, shop, 100, USD, seconds, Metadata.NONE);
-        return new Order.Capture(applied(hold).id(), 100, 0, Metadata.NONE);
+    private Operation captureOf(long seconds) {
+        Operation hold = new Operation.Hold(ann, shop, 100, USD, seconds, Metadata.NONE);
+        return new Operation.Capture(applied(hold).id(), 100, 0, Metadata.NONE);
     }
 
     private void passWithoutShard0() {

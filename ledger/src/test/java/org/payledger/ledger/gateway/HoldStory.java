@@ -12,7 +12,7 @@ import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
@@ -141,7 +141,7 @@ final class HoldStory extends LonePort {
         String customer = "customer" + names++;
         long seconds = random.nextLong(1, 200);
         await(gateway.createAccount(new AccountDefinition(customer, AccountKind.CUSTOMER, "USD", 100, 0)));
-        var hold = new Order.Hold(customer, "shop", 100, "USD", seconds, Metadata.NONE);
+        var hold = new Operation.Hold(customer, "shop", 100, "USD", seconds, Metadata.NONE);
         Recorded placed = LedgerScript.value(await(gateway.submit(customer, hold)).resultNow());
         open.add(new Open(customer, placed, now + seconds * SECOND, version == RuleVersion.V0_5 ? SECOND : 0));
     }
@@ -149,8 +149,8 @@ final class HoldStory extends LonePort {
     private void probe(Open each) {
         switch (random.nextInt(6)) {
             case 0 -> {
-                switch (submit(each, new Order.Capture(each.hold.id(), 100, 0, Metadata.NONE))) {
-                    case null -> assertThat(submit(each, new Order.Release(each.hold.id()))).isNotNull();
+                switch (submit(each, new Operation.Capture(each.hold.id(), 100, 0, Metadata.NONE))) {
+                    case null -> assertThat(submit(each, new Operation.Release(each.hold.id()))).isNotNull();
                     case Outcome.Applied<Recorded> _ ->
                         judge(now < each.endsAt + each.slack, "captured after its life");
                     case Outcome.Refused<Recorded> _ -> judge(now >= each.endsAt - each.slack, "ended within its life");
@@ -179,8 +179,8 @@ final class HoldStory extends LonePort {
     }
 
     /** Null for a 503. */
-    private @Nullable Outcome<Recorded> submit(Open about, Order order) {
-        var answer = await(gateway.submit("key" + names++, order));
+    private @Nullable Outcome<Recorded> submit(Open about, Operation operation) {
+        var answer = await(gateway.submit("key" + names++, operation));
         if (!answer.isCompletedExceptionally()) return answer.resultNow();
         assertThat(answer.exceptionNow()).isInstanceOf(Unavailable.class);
         if (Math.abs(now - about.endsAt) > SECOND) waits++;

@@ -60,7 +60,7 @@ final class InvitationsTest extends LedgerScript {
     }
 
     @Test
-    void theLinkOfARefusedClaimRetires() {
+    void theLinkOfARefusedReservationRetires() {
         value(submit(key, transfer("funding:USD", customer, 1)));
         assertThat(reason(world.await(pay(shop)))).isEqualTo(Refusal.Reason.IDEMPOTENCY_KEY_REUSED);
         assertRetires();

@@ -25,7 +25,7 @@ final class JanitorTest extends LedgerScript {
         Move move = ((Reply.Moving) world.await(gateway.calls.write(0, begin))).move();
         Janitor janitor = new Janitor(gateway, 0);
         for (int second = 0; second < 10; second++) {
-            assertThat(world.await(gateway.calls.read(0, new Query.Claims(move, new byte[0]))))
+            assertThat(world.await(gateway.calls.read(0, new Query.Reservations(move, new byte[0]))))
                     .isInstanceOf(Reply.Parcels.class);
             janitor.run();
             world.pass(1_000_000);

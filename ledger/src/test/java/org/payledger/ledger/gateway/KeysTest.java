@@ -12,7 +12,7 @@ import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.gateway.notices.Delivery;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.LedgerRules;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
@@ -33,10 +33,10 @@ final class KeysTest extends LedgerScript {
 
     @Test
     void aRefusalStandsAfterItsCauseHasGone() {
-        Order order = payment(ann, shop, 1500, 0);
-        assertThat(reason(submit("k", order))).isEqualTo(Refusal.Reason.INSUFFICIENT_FUNDS);
+        Operation operation = payment(ann, shop, 1500, 0);
+        assertThat(reason(submit("k", operation))).isEqualTo(Refusal.Reason.INSUFFICIENT_FUNDS);
         applied(transfer("funding:USD", ann, 1000));
-        Outcome<Recorded> again = submit("k", order);
+        Outcome<Recorded> again = submit("k", operation);
         assertThat(reason(again)).isEqualTo(Refusal.Reason.INSUFFICIENT_FUNDS);
         assertThat(again.replayed()).isTrue();
         assertThat(reason(world.await(gateway.findByKey("k")).orElseThrow()))
@@ -51,7 +51,7 @@ final class KeysTest extends LedgerScript {
     }
 
     @Test
-    void aRetryGoesToTheClaimedShardAfterThePayerHasMoved() {
+    void aRetryGoesToTheReservedShardAfterThePayerHasMoved() {
         Recorded first = value(submit(keyOn(0), payment(ann, shop, 100, 0)));
         world.await(gateway.moveSlots(0, SlotMap.SLOTS / 4, 3));
         Gateway informed = new Gateway(world.newPort(), LedgerRules.defaults(1),
@@ -63,7 +63,7 @@ final class KeysTest extends LedgerScript {
     }
 
     @Test
-    void aClaimThatWasNeverExecutedExpiresAfterItsWindow() {
+    void aReservationThatWasNeverExecutedExpiresAfterItsWindow() {
         world.setReachable(0, false);
         assertThatThrownBy(() -> submit(keyOn(1), payment(ann, shop, 100, 0))).isInstanceOf(Unavailable.class);
         world.setReachable(0, true);
@@ -76,15 +76,15 @@ final class KeysTest extends LedgerScript {
     @ParameterizedTest
     @ValueSource(ints = {23, 25, 20 * 24, 31 * 24})
     void aKeyIsKeptForItsRetentionAfterALateResult(int hours) {
-        Order order = payment(ann, shop, 100, 0);
+        Operation operation = payment(ann, shop, 100, 0);
         world.setReachable(0, false);
-        assertThatThrownBy(() -> submit(keyOn(1), order)).isInstanceOf(Unavailable.class);
+        assertThatThrownBy(() -> submit(keyOn(1), operation)).isInstanceOf(Unavailable.class);
         world.setReachable(0, true);
         world.age(hours * DAY / 24);
-        submit(keyOn(1), order);
-        Outcome<Recorded> result = submit(keyOn(1), order);
+        submit(keyOn(1), operation);
+        Outcome<Recorded> result = submit(keyOn(1), operation);
         world.age(30 * DAY);
-        assertThat(submit(keyOn(1), order)).isEqualTo(result);
+        assertThat(submit(keyOn(1), operation)).isEqualTo(result);
         assertThat(balance(ann)).isEqualTo(hours < 24 ? 900 : 1000);
         world.age(3 * DAY);
         assertThat(submit(keyOn(1), payment(bob, shop, 7, 0))).isInstanceOf(Outcome.Applied.class);

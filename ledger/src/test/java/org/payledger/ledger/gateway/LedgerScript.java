@@ -21,7 +21,7 @@ import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
@@ -59,24 +59,24 @@ abstract class LedgerScript {
         return id;
     }
 
-    static Order payment(String customer, String merchant, long amount, long fee) {
-        return new Order.Payment(customer, merchant, amount, fee, USD, Metadata.NONE);
+    static Operation payment(String customer, String merchant, long amount, long fee) {
+        return new Operation.Payment(customer, merchant, amount, fee, USD, Metadata.NONE);
     }
 
-    static Order transfer(String from, String to, long amount) {
-        return new Order.Transfer(from, to, amount, USD, Metadata.NONE);
+    static Operation transfer(String from, String to, long amount) {
+        return new Operation.Transfer(from, to, amount, USD, Metadata.NONE);
     }
 
-    Outcome<Recorded> submit(String key, Order order) {
-        return world.linked(world.await(gateway.submit(key, order)));
+    Outcome<Recorded> submit(String key, Operation operation) {
+        return world.linked(world.await(gateway.submit(key, operation)));
     }
 
-    Outcome<Recorded> submit(Order order) {
-        return submit("new-" + keys++, order);
+    Outcome<Recorded> submit(Operation operation) {
+        return submit("new-" + keys++, operation);
     }
 
-    Recorded applied(Order order) {
-        return value(submit(order));
+    Recorded applied(Operation operation) {
+        return value(submit(operation));
     }
 
     static Recorded value(Outcome<Recorded> outcome) {

@@ -12,7 +12,7 @@ import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.IfShort;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.shard.state.RuleVersion;
@@ -36,7 +36,7 @@ final class MonthEndTest extends CardScript {
     @Test
     void aStatementHasTheDebtOfItsOwnTimeWhereverTheHomeWas() {
         long clear = now();
-        applied(new Order.Transfer(shop, FEES, 70, USD, Metadata.NONE, IfShort.OWE));
+        applied(new Operation.Transfer(shop, FEES, 70, USD, Metadata.NONE, IfShort.OWE));
         long borrowed = now();
         move(shop, 2);
         confirmedOn(2, 30);

@@ -79,9 +79,9 @@ final class MovePauseTest extends LedgerScript {
     }
 
     @Test
-    void theClaimsThatAreMadeDuringTheCopyPassOverBeforeThePause() {
+    void theReservationsThatAreMadeDuringTheCopyPassOverBeforeThePause() {
         CompletableFuture<Runnable> held = port.holdReply(1,
-                Query.Claims.class::isInstance);
+                Query.Reservations.class::isInstance);
         CompletableFuture<Pause> move = moveTheSlot();
         Runnable release = world.await(held);
         pay(4200);

@@ -12,7 +12,7 @@ import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Reply;
@@ -50,7 +50,7 @@ final class MovedKeysTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aMovedKeyLastsItsLifeThroughAStopAfterItsClaimWasCopied(boolean whileItsSlotIsPaused) {
+    void aMovedKeyLastsItsLifeThroughAStopAfterItsReservationWasCopied(boolean whileItsSlotIsPaused) {
         String key = paidOn(1);
         move(0);
         moveWithAStop(5 * DAY, whileItsSlotIsPaused);
@@ -197,7 +197,7 @@ final class MovedKeysTest {
         assertThat(isReplayed(key)).isFalse();
     }
 
-    /** The claim and the result are both on that shard. */
+    /** The reservation and the result are both on that shard. */
     private String paidOn(int shard) {
         String customer = LedgerScript.on(2 * shard, "customer");
         world.age(0);
@@ -209,7 +209,7 @@ final class MovedKeysTest {
     }
 
     private boolean isReplayed(String key) {
-        var topUp = new Order.Transfer("funding:USD", key.substring(1, key.indexOf('}')), 5, "USD", Metadata.NONE);
+        var topUp = new Operation.Transfer("funding:USD", key.substring(1, key.indexOf('}')), 5, "USD", Metadata.NONE);
         return world.await(world.newGateway().submit(key, topUp)).replayed();
     }
 

@@ -14,7 +14,7 @@ import org.payledger.ledger.gateway.notices.Delivery;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
@@ -26,20 +26,20 @@ import org.payledger.testkit.KnownIssue;
 final class NeededShardsTest extends LedgerScript {
     private final String ann = customer(0, 1000);
     private final String shop = merchant(2);
-    private final Order order = payment(ann, shop, 100, 10);
+    private final Operation operation = payment(ann, shop, 100, 10);
     private final int homeOfFees = world.map().shardOf(SlotMap.slotOf("fees:USD"));
     private final int besideFees = (homeOfFees + 1) % 4;
 
     @Test
     void aFirstPaymentNeedsItsKeysAndBothAccountsHomes() {
         leaveOnly(0, 1, 2);
-        value(submit(keyOn(1), order));
+        value(submit(keyOn(1), operation));
     }
 
     @Test
     @KnownIssue(symptom = "the payment.*Unavailable: timed out")
     void aFirstPaymentNeedsNoHomeOfTheFeeAccount() {
-        Order local = paymentBesideFees();
+        Operation local = paymentBesideFees();
         leaveOnly(besideFees);
         assertThatCode(() -> value(submit(keyOn(besideFees), local))).as("the payment").doesNotThrowAnyException();
     }
@@ -54,16 +54,16 @@ final class NeededShardsTest extends LedgerScript {
 
     @Test
     void aLaterOneNeedsNoMerchantsHomeAndATaggedOneNoOtherShard() {
-        applied(order);
+        applied(operation);
         leaveOnly(0, 1);
-        value(submit(keyOn(1), order));
+        value(submit(keyOn(1), operation));
         leaveOnly(0);
-        value(submit("{" + ann + "}order", order));
+        value(submit("{" + ann + "}order", operation));
     }
 
     @Test
     void aLookUpOrAConfirmationNeedsOnlyItsPaymentsShard() {
-        Recorded payment = applied(order);
+        Recorded payment = applied(operation);
         leaveOnly(0);
         assertThat(notify(payment, Fact.Type.PAYMENT_SUCCEEDED, "", 0)).isEqualTo(Delivery.APPLIED);
         assertThat(world.await(gateway.find(payment.id()))).isPresent();
@@ -71,7 +71,7 @@ final class NeededShardsTest extends LedgerScript {
 
     @Test
     void aBalanceNeedsTheShardsThatHavePostedLately() {
-        applied(order);
+        applied(operation);
         leaveOnly(0, 2);
         assertThat(balance(shop)).isEqualTo(90);
         leaveOnly(2);
@@ -87,7 +87,7 @@ final class NeededShardsTest extends LedgerScript {
     @ValueSource(booleans = {false, true})
     void aBalanceStopsNeedingAShardWhoseGatewayDiedBeforeItDeliveredTheOpening(boolean hadRetired) {
         if (hadRetired) {
-            applied(order);
+            applied(operation);
             sweepAfter(11 * 60_000_000);
         }
         world.send(2, new Command.Join(shop, 0));
@@ -110,7 +110,7 @@ final class NeededShardsTest extends LedgerScript {
     @Test
     @KnownIssue(symptom = "the balance.*Unavailable: timed out")
     void aBusyAccountsBalanceNeedsOnlyItsHome() {
-        applied(order);
+        applied(operation);
         leaveOnly(2);
         assertThatCode(() -> balance(shop)).as("the balance").doesNotThrowAnyException();
     }
@@ -149,7 +149,7 @@ final class NeededShardsTest extends LedgerScript {
     @KnownIssue(symptom = "the balance.*Unavailable: timed out")
     void aBalanceNeedsNoShardThatHasOnlyOldPendingMoney() {
         value(submit(keyOn(0),
-                new Order.Sale(List.of(new Split(shop, 100, 0)), false, "acme", null, USD, Metadata.NONE)));
+                new Operation.Sale(List.of(new Split(shop, 100, 0)), false, "acme", null, USD, Metadata.NONE)));
         sweepAfter(11 * 60_000_000);
         leaveOnly(2);
         assertThatCode(() -> balance(shop)).as("the balance").doesNotThrowAnyException();
@@ -167,7 +167,7 @@ final class NeededShardsTest extends LedgerScript {
                 .doesNotThrowAnyException();
     }
 
-    private Order paymentBesideFees() {
+    private Operation paymentBesideFees() {
         return payment(create(on(besideFees, "payer"), AccountKind.CUSTOMER, USD, 100, 0),
                 create(on(besideFees, "payee"), AccountKind.MERCHANT, USD, 0, 0), 100, 10);
     }

@@ -29,7 +29,7 @@ import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Facts;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Notice;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.PaymentView;
@@ -82,7 +82,7 @@ final class NoticeOrderTest {
         OneShard ledger = new OneShard();
         Recorded payment = ledger.pay("order", Story.AMOUNT);
         Story.playAll(ledger, payment, "ask amount=300; refund id=first amount=300");
-        assertThat(ledger.submit(new Order.Transfer("shop", CardScript.BANK, 700, "USD", Metadata.NONE, null)))
+        assertThat(ledger.submit(new Operation.Transfer("shop", CardScript.BANK, 700, "USD", Metadata.NONE, null)))
                 .as("a payout that is right if no more comes").isInstanceOf(Outcome.Applied.class);
         Story.play(ledger, payment, "refund id=second amount=300");
         assertThat(List.of(ledger.balance("shop"), ledger.balance("owed:shop"))).containsExactly(0L, -300L);

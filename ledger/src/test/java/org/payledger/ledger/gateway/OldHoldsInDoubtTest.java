@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.shard.state.RuleVersion;
 
@@ -18,8 +18,8 @@ final class OldHoldsInDoubtTest extends LedgerScript {
         world.follow(RuleVersion.V0_4);
         String ann = customer(0, 1000);
         String shop = merchant(0);
-        applied(new Order.Hold(ann, shop, 100, USD, 600, Metadata.NONE));
-        applied(new Order.Hold(ann, shop, 100, USD, 30 * 86_400, Metadata.NONE));
+        applied(new Operation.Hold(ann, shop, 100, USD, 600, Metadata.NONE));
+        applied(new Operation.Hold(ann, shop, 100, USD, 30 * 86_400, Metadata.NONE));
         world.pass(DAY);
         world.restart(0);
         sweepAfter(0);

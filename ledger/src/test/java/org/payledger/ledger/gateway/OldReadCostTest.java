@@ -17,7 +17,7 @@ import org.payledger.ledger.gateway.history.Range;
 import org.payledger.ledger.gateway.janitor.Evictor;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Split;
 import org.payledger.ledger.protocol.Command;
@@ -95,7 +95,7 @@ final class OldReadCostTest extends CardScript {
     private void payAndEvict(int volumes) {
         gateway.calls.readHistoryFrom(archive);
         for (int i = 0; i < PAYMENTS; i++) {
-            paid.add(applied(new Order.Sale(List.of(new Split(shop, 100, 0)), false, null, ann, USD,
+            paid.add(applied(new Operation.Sale(List.of(new Split(shop, 100, 0)), false, null, ann, USD,
                     i % 2 == 0 ? new Metadata(List.of(), "order") : Metadata.NONE)));
             if (i >= 700) confirm(paid.get(i - 700));
             if (i % 100 == 0) applied(refund(paid.getFirst(), "refund-" + i, 1, null, null));

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.gateway.janitor.Evictor;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SearchBy;
 import org.payledger.ledger.protocol.Query;
@@ -24,14 +24,14 @@ final class OldRecordsTest extends LedgerScript {
         world.follow(RuleVersion.V0_6);
         var archive = new HeapArchive(world);
         gateway.calls.readHistoryFrom(archive);
-        Order payment = payment(customer(0, 1000), merchant(0), 100, 0);
+        Operation payment = payment(customer(0, 1000), merchant(0), 100, 0);
         applied(payment);
         sweepAfter(40 * DAY);
         world.await(new Evictor(gateway.calls, 0).run(new Query.Evictable(0, true),
                 era -> completedFuture(archive.write(0, era))));
         archive.isDown = true;
         world.follow(RuleVersion.LATEST);
-        applied(new Order.Refund(applied(payment).id(), "new", 30, Metadata.NONE));
+        applied(new Operation.Refund(applied(payment).id(), "new", 30, Metadata.NONE));
         sweepAfter(0);
         boolean isAnswered = world.await(gateway.searches().payments(SearchBy.REFUND, "new", null, 10)
                 .handle((_, failure) -> failure == null));
@@ -46,12 +46,12 @@ final class OldRecordsTest extends LedgerScript {
         String ann = customer(0, 1000);
         String shop = merchant(0);
         Recorded paid = applied(payment(ann, shop, 100, 0));
-        applied(new Order.Refund(paid.id(), "old", 30, Metadata.NONE));
+        applied(new Operation.Refund(paid.id(), "old", 30, Metadata.NONE));
         sweepAfter(40 * DAY);
         world.await(new Evictor(gateway.calls, 0).run(new Query.Evictable(0, true),
                 era -> completedFuture(archive.write(0, era))));
-        applied(new Order.Release(
-                applied(new Order.Hold(ann, shop, 50, USD, 60, new Metadata(List.of(), "order"), null)).id()));
+        applied(new Operation.Release(
+                applied(new Operation.Hold(ann, shop, 50, USD, 60, new Metadata(List.of(), "order"), null)).id()));
         archive.isDown = true;
         world.follow(RuleVersion.LATEST);
         sweepAfter(0);

@@ -13,7 +13,7 @@ import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Notice;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.PaymentView;
 import org.payledger.ledger.model.Recorded;
@@ -64,12 +64,12 @@ final class OneShard extends LonePort {
 
     /** With an empty id, the ledger makes one up. */
     Outcome<Recorded> refund(Recorded payment, String id, long amount) {
-        return submit(new Order.Refund(payment.id(), id, amount, Metadata.NONE));
+        return submit(new Operation.Refund(payment.id(), id, amount, Metadata.NONE));
     }
 
     /** Under a new key. */
-    Outcome<Recorded> submit(Order order) {
-        return await(gateway.submit("refund-" + keys++, order));
+    Outcome<Recorded> submit(Operation operation) {
+        return await(gateway.submit("refund-" + keys++, operation));
     }
 
     Delivery notify(Recorded payment, Notice notice) {

@@ -12,7 +12,7 @@ import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Facts;
 import org.payledger.ledger.model.IfShort;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.PaymentFlags;
 import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.PayoutTerms;
@@ -51,7 +51,7 @@ final class PayableOverDaysTest extends TermsScript {
             case 7 -> {
                 int delay = random.nextInt(4);
                 terms = new PayoutTerms(delay, random.nextInt(10_001), random.nextBoolean() ? 180 : delay + 2);
-                applied(new Order.SetTerms(shop, terms, Metadata.NONE));
+                applied(new Operation.SetTerms(shop, terms, Metadata.NONE));
             }
             case 8 -> move(shop, shard);
             case 9 -> sweepAfter(gateway.rules().idleMicros() + 1);
@@ -59,7 +59,7 @@ final class PayableOverDaysTest extends TermsScript {
                 boolean isCredit = random.nextBoolean();
                 applied(isCredit
                         ? transfer(payer(shard), shop, amount)
-                        : new Order.Transfer(shop, FEES, amount, USD, Metadata.NONE, IfShort.OWE));
+                        : new Operation.Transfer(shop, FEES, amount, USD, Metadata.NONE, IfShort.OWE));
                 other += isCredit ? amount : -amount;
             }
             case 11 -> world.restart(shard);
@@ -73,10 +73,10 @@ final class PayableOverDaysTest extends TermsScript {
         return switch (random.nextInt(4)) {
             case 0 -> applied(payment(payer(shard), shop, amount, fee));
             case 1 -> cardOn(shard, amount, fee);
-            case 2 -> applied(new Order.Sale(splits, true, random.nextBoolean() ? "acme" : null, payer(shard), USD,
+            case 2 -> applied(new Operation.Sale(splits, true, random.nextBoolean() ? "acme" : null, payer(shard), USD,
                     Metadata.NONE, PaymentFlags.of(random.nextBoolean(), false)));
-            default -> applied(new Order.Capture(
-                    applied(new Order.Hold(payer(shard), shop, 1000, USD, 60, Metadata.NONE)).id(), amount, fee,
+            default -> applied(new Operation.Capture(
+                    applied(new Operation.Hold(payer(shard), shop, 1000, USD, 60, Metadata.NONE)).id(), amount, fee,
                     Metadata.NONE, null, PaymentFlags.of(random.nextBoolean(), random.nextBoolean())));
         };
     }

@@ -14,7 +14,7 @@ import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Facts;
 import org.payledger.ledger.model.IfShort;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.PaymentFlags;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
@@ -26,8 +26,8 @@ final class PaymentFlagsTest extends TermsScript {
     private static final PaymentFlags CONFIRMED = new PaymentFlags(false, true);
 
     /** For 1000, with a fee of 100. A wallet's runs on its customer's shard. */
-    private Order sale(@Nullable String customer, PaymentFlags flags) {
-        return new Order.Sale(List.of(new Split(shop, 1000, 100)), false, customer == null ? "acme" : null, customer,
+    private Operation sale(@Nullable String customer, PaymentFlags flags) {
+        return new Operation.Sale(List.of(new Split(shop, 1000, 100)), false, customer == null ? "acme" : null, customer,
                 USD, Metadata.NONE, flags);
     }
 
@@ -62,7 +62,7 @@ final class PaymentFlagsTest extends TermsScript {
         notify(applied(sale(payer(1), KEEP_FEE)), Fact.Type.PAYMENT_FAILED, "", 0);
         assertThat(List.of(balance(shop), balance(FEES))).containsExactly(0L, 0L);
         String other = merchant(1);
-        Recorded cart = applied(new Order.Sale(List.of(new Split(shop, 6000, 600), new Split(other, 4000, 200)), true,
+        Recorded cart = applied(new Operation.Sale(List.of(new Split(shop, 6000, 600), new Split(other, 4000, 200)), true,
                 "acme", null, USD, Metadata.NONE, KEEP_FEE));
         notify(cart, captured("ch", 5000));
         applied(refund(cart, "re", 1000, null, shop));
@@ -93,9 +93,9 @@ final class PaymentFlagsTest extends TermsScript {
     @Test
     void aCaptureFetchesOrBorrowsItsFeeForWhatHasWaitedOnItsHold() {
         confirmedOn(1, 30);
-        Recorded hold = value(submit(newKeyOn(2), new Order.Hold("", shop, 1000, USD, 60, Metadata.NONE, "acme")));
+        Recorded hold = value(submit(newKeyOn(2), new Operation.Hold("", shop, 1000, USD, 60, Metadata.NONE, "acme")));
         notify(hold, Fact.Type.REFUND_SUCCEEDED, "all", 1000);
-        applied(new Order.Capture(hold.id(), 1000, 100, Metadata.NONE, null, KEEP_FEE));
+        applied(new Operation.Capture(hold.id(), 1000, 100, Metadata.NONE, null, KEEP_FEE));
         assertThat(figures(shop)).containsExactly(0L, 0L, 70L, -70L);
     }
 
@@ -114,8 +114,8 @@ final class PaymentFlagsTest extends TermsScript {
     @Test
     void aConfirmedPaymentHasSucceededAndIsNeverOverdue() {
         Recorded payment = applied(sale(payer(1), CONFIRMED));
-        Recorded hold = applied(new Order.Hold(payer(1), shop, 50, USD, 60, Metadata.NONE));
-        Recorded capture = applied(new Order.Capture(hold.id(), 50, 0, Metadata.NONE, null, CONFIRMED));
+        Recorded hold = applied(new Operation.Hold(payer(1), shop, 50, USD, 60, Metadata.NONE));
+        Recorded capture = applied(new Operation.Capture(hold.id(), 50, 0, Metadata.NONE, null, CONFIRMED));
         assertThat(List.of(status(payment), status(capture))).containsOnly(Facts.Status.SUCCEEDED);
         sweepAfter(2 * DAY);
         long records = world.store(1).lastPosition();
@@ -130,8 +130,8 @@ final class PaymentFlagsTest extends TermsScript {
 
     @Test
     void aCardsHoldCannotBeCapturedAsConfirmed() {
-        Recorded hold = applied(new Order.Hold("", shop, 1000, USD, 60, Metadata.NONE, "acme"));
-        assertThat(reason(submit(new Order.Capture(hold.id(), 50, 0, Metadata.NONE, null, CONFIRMED))))
+        Recorded hold = applied(new Operation.Hold("", shop, 1000, USD, 60, Metadata.NONE, "acme"));
+        assertThat(reason(submit(new Operation.Capture(hold.id(), 50, 0, Metadata.NONE, null, CONFIRMED))))
                 .isEqualTo(Refusal.Reason.WRONG_ACCOUNT_KIND);
     }
 }

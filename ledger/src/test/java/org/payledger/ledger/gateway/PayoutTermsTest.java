@@ -17,7 +17,7 @@ import org.payledger.ledger.model.AccountStatus;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.IfShort;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.PayoutTerms;
 import org.payledger.ledger.model.Recorded;
@@ -62,11 +62,11 @@ final class PayoutTermsTest extends TermsScript {
     @Test
     void aReversalIsLimitedButATransferAnOpeningBalanceAndACreditLimitAreNoSales() {
         String rich = create(on(0, "rich"), AccountKind.MERCHANT, USD, 300, 50);
-        applied(new Order.SetTerms(rich, new PayoutTerms(3, 0, 0), Metadata.NONE));
+        applied(new Operation.SetTerms(rich, new PayoutTerms(3, 0, 0), Metadata.NONE));
         applied(payment(payer(1), rich, 1000, 0));
         Recorded gift = applied(transfer(payer(1), rich, 20));
-        assertThat(moved(new Order.Transfer(rich, BANK, 9999, USD, Metadata.NONE, IfShort.MOVE_LESS))).isEqualTo(370);
-        assertRefused(new Order.Reversal(gift.id(), Metadata.NONE));
+        assertThat(moved(new Operation.Transfer(rich, BANK, 9999, USD, Metadata.NONE, IfShort.MOVE_LESS))).isEqualTo(370);
+        assertRefused(new Operation.Reversal(gift.id(), Metadata.NONE));
     }
 
     @Test
@@ -76,7 +76,7 @@ final class PayoutTermsTest extends TermsScript {
         assertThat(moved(payOut(9999))).isEqualTo(500);
         applied(refund(first, "re", 200, null, null));
         notify(first, Fact.Type.DISPUTE_OPENED, "dp", 200);
-        applied(new Order.Transfer(shop, FEES, 100, USD, Metadata.NONE, IfShort.OWE));
+        applied(new Operation.Transfer(shop, FEES, 100, USD, Metadata.NONE, IfShort.OWE));
         assertThat(figures(shop)).containsExactly(0L, 0L, 0L, 0L);
         soldOn(2, 1000);
         assertThat(payable()).containsExactly(1000L, 0L, 800L, 200L);
@@ -85,7 +85,7 @@ final class PayoutTermsTest extends TermsScript {
     @Test
     void aLoanIsNoSaleAndIsRepaidFromWithheldMoney() {
         setTerms(2, 0, 0);
-        applied(new Order.Transfer(shop, FEES, 100, USD, Metadata.NONE, IfShort.OWE));
+        applied(new Operation.Transfer(shop, FEES, 100, USD, Metadata.NONE, IfShort.OWE));
         soldOn(0, 300);
         assertThat(figures(shop)).containsExactly(200L, 0L, 0L, 200L);
         assertThat(payable()).containsExactly(200L, 300L, 0L, 0L);
@@ -134,9 +134,9 @@ final class PayoutTermsTest extends TermsScript {
         Recorded wallet = applied(payment(payer(1), create(on(1, "old"), AccountKind.MERCHANT, USD, 0, 0), 1000, 0));
         String old = wallet.entries().get(1).account();
         Recorded card = value(submit(newKeyOn(1),
-                new Order.Sale(List.of(new Split(old, 500, 0)), false, "acme", null, USD, Metadata.NONE)));
+                new Operation.Sale(List.of(new Split(old, 500, 0)), false, "acme", null, USD, Metadata.NONE)));
         world.follow(RuleVersion.V0_8);
-        applied(new Order.SetTerms(old, new PayoutTerms(2, 0, 0), Metadata.NONE));
+        applied(new Operation.SetTerms(old, new PayoutTerms(2, 0, 0), Metadata.NONE));
         applied(payment(payer(1), old, 70, 0));
         world.restart(1);
         confirm(card);
@@ -166,18 +166,18 @@ final class PayoutTermsTest extends TermsScript {
     void termsMoveWithTheHomeAndOutlastABlock() {
         setTerms(0, 5000, 6);
         soldOn(0, 1000);
-        applied(new Order.Update(shop, AccountStatus.DEBITS_BLOCKED, Metadata.NONE));
+        applied(new Operation.Update(shop, AccountStatus.DEBITS_BLOCKED, Metadata.NONE));
         move(shop, 3);
         setTerms(0, 6000, 6);
         assertThat(reason(submit(payOut(1)))).isEqualTo(Refusal.Reason.ACCOUNT_BLOCKED);
-        applied(new Order.Update(shop, AccountStatus.ACTIVE, Metadata.NONE));
+        applied(new Operation.Update(shop, AccountStatus.ACTIVE, Metadata.NONE));
         move(shop, 2);
         assertThat(moved(payOut(9999))).isEqualTo(400);
     }
 
     @Test
     void onlyAMerchantCanHaveTerms() {
-        assertThat(reason(submit(new Order.SetTerms(payer(1), new PayoutTerms(1, 0, 0), Metadata.NONE))))
+        assertThat(reason(submit(new Operation.SetTerms(payer(1), new PayoutTerms(1, 0, 0), Metadata.NONE))))
                 .isEqualTo(Refusal.Reason.WRONG_ACCOUNT_KIND);
     }
 
@@ -271,9 +271,9 @@ final class PayoutTermsTest extends TermsScript {
         private final CompletableFuture<Outcome<Recorded>> outcome;
         private final Runnable release;
 
-        Race(int shard, Predicate<Object> message, Order order) {
+        Race(int shard, Predicate<Object> message, Operation operation) {
             CompletableFuture<Runnable> held = port.holdReply(shard, message);
-            outcome = new Gateway(port, gateway.rules(), world::map).submit(newKeyOn(0), order);
+            outcome = new Gateway(port, gateway.rules(), world::map).submit(newKeyOn(0), operation);
             release = world.await(held);
         }
 

@@ -16,7 +16,7 @@ import org.payledger.ledger.model.IfShort;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Notice;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
@@ -58,7 +58,7 @@ final class PendingMoneyTest extends CardScript {
     @ValueSource(ints = {0, 1})
     void pendingMoneyRepaysNoDebtAndAllowOwedBorrowsBesideIt(int shard) {
         Recorded payment = cardOn(shard, 1000, 0);
-        applied(new Order.Transfer(shop, PROCESSOR, 300, USD, Metadata.NONE, IfShort.OWE));
+        applied(new Operation.Transfer(shop, PROCESSOR, 300, USD, Metadata.NONE, IfShort.OWE));
         sweepAfter(1_000_000);
         assertThat(figures(shop)).containsExactly(1000L, 1000L, 300L, -300L);
 
@@ -70,7 +70,7 @@ final class PendingMoneyTest extends CardScript {
     @Test
     void aCallersRefundOfPendingMoneyNeedsNoFundsAndConfirmsNothing() {
         Recorded payment = cardOn(1, 1000, 100);
-        applied(new Order.Transfer(shop, FEES, 300, USD, Metadata.NONE, IfShort.OWE));
+        applied(new Operation.Transfer(shop, FEES, 300, USD, Metadata.NONE, IfShort.OWE));
         applied(refund(payment, "", 400, null, null));
         assertThat(figures(shop)).containsExactly(540L, 540L, 300L, -300L);
         assertThat(balance(PROCESSOR)).isEqualTo(-600);
@@ -89,7 +89,7 @@ final class PendingMoneyTest extends CardScript {
     void aReturnedTopUpIsOwedIfItHasBeenSpent() {
         Recorded topUp = applied(transfer(BANK, shop, 100));
         applied(transfer(shop, BANK, 70));
-        applied(new Order.Reversal(topUp.id(), Metadata.NONE, IfShort.OWE));
+        applied(new Operation.Reversal(topUp.id(), Metadata.NONE, IfShort.OWE));
         assertThat(figures(shop)).containsExactly(0L, 0L, 70L, -70L);
     }
 
@@ -192,7 +192,7 @@ final class PendingMoneyTest extends CardScript {
     void aCardPaymentIsListedUnderItsCustomerWhoseBalanceStays() {
         String ann = customer(2, 0);
         Recorded payment = applied(
-                new Order.Sale(List.of(new Split(shop, 100, 3)), false, "acme", ann, USD, Metadata.NONE));
+                new Operation.Sale(List.of(new Split(shop, 100, 3)), false, "acme", ann, USD, Metadata.NONE));
         assertThat(payment.shard()).isEqualTo(2);
         assertThat(figures(ann)).containsOnly(0L);
         assertThat(world.await(gateway.payments(ann, null, null, null, 10)).orElseThrow().page().data())
@@ -200,7 +200,7 @@ final class PendingMoneyTest extends CardScript {
     }
 
     @Test
-    void aCardPaymentWithNoCustomerTakesOneFrameAndStillWritesItsClaim() {
+    void aCardPaymentWithNoCustomerTakesOneFrameAndStillWritesItsReservation() {
         cardOn(1, 1, 0);
         HoldingPort port = new HoldingPort(world.newPort());
         Gateway counted = new Gateway(port, gateway.rules(), world::map);

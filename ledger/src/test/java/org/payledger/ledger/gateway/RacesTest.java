@@ -14,7 +14,7 @@ import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
@@ -129,9 +129,9 @@ final class RacesTest extends LedgerScript {
         applied(transfer(shop, "funding:USD", 100));
         notify(first, Fact.Type.REFUND_SUCCEEDED, "r", 100);
         Recorded second = applied(payment(three, shop, 120, 0));
-        assertThat(reason(submit(new Order.Refund(second.id(), "", 21, Metadata.NONE))))
+        assertThat(reason(submit(new Operation.Refund(second.id(), "", 21, Metadata.NONE))))
                 .isEqualTo(Refusal.Reason.INSUFFICIENT_FUNDS);
-        applied(new Order.Refund(second.id(), "", 20, Metadata.NONE));
+        applied(new Operation.Refund(second.id(), "", 20, Metadata.NONE));
         assertThat(List.of(balance(shop), balance("owed:" + shop))).containsExactly(0L, 0L);
     }
 
@@ -162,7 +162,7 @@ final class RacesTest extends LedgerScript {
         applied(payment(three, shop, 100, 0));
         CompletableFuture<Runnable> grant = port.hold(2,
                 message -> message instanceof Command.Execute execute && !execute.evidence().isEmpty());
-        slow.submit("lost", new Order.Refund(first.id(), "", 100, Metadata.NONE));
+        slow.submit("lost", new Operation.Refund(first.id(), "", 100, Metadata.NONE));
         world.await(grant);
 
         assertThat(world.await(gateway.submit("payout", transfer(shop, "funding:USD", 100), () -> false)))

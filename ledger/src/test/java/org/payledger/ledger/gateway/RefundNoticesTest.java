@@ -13,7 +13,7 @@ import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Facts;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.shard.state.RuleVersion;
@@ -73,10 +73,10 @@ final class RefundNoticesTest extends LedgerScript {
     @CsvSource({"REFUND_SUCCEEDED, 30", "REFUND_FAILED, 0"})
     void aRequestThatMayBeAnEarlierNoticesRefundMustSayWhichItIs(Fact.Type earlier, long refunded) {
         notify(paid, earlier, "earlier", 30);
-        assertThat(reason(submit(new Order.Refund(paid.id(), "", 30, Metadata.NONE))))
+        assertThat(reason(submit(new Operation.Refund(paid.id(), "", 30, Metadata.NONE))))
                 .isEqualTo(Refusal.Reason.REFUND_EXISTS);
         assertThat(balance(ann)).isEqualTo(refunded);
-        applied(new Order.Refund(paid.id(), "another", 30, Metadata.NONE));
+        applied(new Operation.Refund(paid.id(), "another", 30, Metadata.NONE));
         refund(5);
         assertThat(balance(ann)).isEqualTo(refunded + 35);
     }
@@ -89,7 +89,7 @@ final class RefundNoticesTest extends LedgerScript {
         assertThat(balance(ann)).isEqualTo(30);
         notify(paid, REFUND_SUCCEEDED, "second", 30);
         notify(paid, REFUND_SUCCEEDED, "third", 30);
-        applied(new Order.Refund(paid.id(), "third", 30, Metadata.NONE));
+        applied(new Operation.Refund(paid.id(), "third", 30, Metadata.NONE));
         refund(30);
         assertThat(balance(ann)).isEqualTo(90);
     }
@@ -97,9 +97,9 @@ final class RefundNoticesTest extends LedgerScript {
     @Test
     void aFullRefundMayBeRecordedAfterItsNotice() {
         notify(paid, REFUND_SUCCEEDED, "theirs", 100);
-        applied(new Order.Refund(paid.id(), "theirs", 100, Metadata.NONE));
+        applied(new Operation.Refund(paid.id(), "theirs", 100, Metadata.NONE));
         assertThat(balance(ann)).isEqualTo(100);
-        assertThat(reason(submit(new Order.Refund(paid.id(), "", 100, Metadata.NONE))))
+        assertThat(reason(submit(new Operation.Refund(paid.id(), "", 100, Metadata.NONE))))
                 .isEqualTo(Refusal.Reason.REFUND_EXCEEDS_PAYMENT);
     }
 
@@ -115,6 +115,6 @@ final class RefundNoticesTest extends LedgerScript {
     }
 
     private String refund(long amount) {
-        return ((Cause.Refund) applied(new Order.Refund(paid.id(), "", amount, Metadata.NONE)).cause()).refund();
+        return ((Cause.Refund) applied(new Operation.Refund(paid.id(), "", amount, Metadata.NONE)).cause()).refund();
     }
 }

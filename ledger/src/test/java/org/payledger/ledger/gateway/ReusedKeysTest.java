@@ -18,14 +18,14 @@ import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Notice;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.PaymentView;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Command;
 
-/** Notices name a key that may have made an earlier payment, whose claim has expired. */
+/** Notices name a key that may have made an earlier payment, whose reservation has expired. */
 final class ReusedKeysTest extends LedgerScript {
     private static final Fact REFUND = new Fact(Fact.Type.REFUND_SUCCEEDED, "r", 40);
 
@@ -196,9 +196,9 @@ final class ReusedKeysTest extends LedgerScript {
     @Test
     void aCaptureIsAsOldAsItsHold() {
         sweepAfter(33 * DAY);
-        Recorded hold = applied(new Order.Hold(ann, shop, 100, USD, 30 * 86_400, Metadata.NONE));
+        Recorded hold = applied(new Operation.Hold(ann, shop, 100, USD, 30 * 86_400, Metadata.NONE));
         sweepAfter(25 * DAY);
-        value(submit(key, new Order.Capture(hold.id(), 100, 0, Metadata.NONE)));
+        value(submit(key, new Operation.Capture(hold.id(), 100, 0, Metadata.NONE)));
         assertThat(send(captured(100, hold.time()))).isEqualTo(Delivery.APPLIED);
     }
 

@@ -16,7 +16,7 @@ import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Notice;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SearchBy;
 import org.payledger.ledger.model.Split;
@@ -33,7 +33,7 @@ final class SearchesTest extends CardScript {
 
     private Recorded saleOn(int shard, String reference) {
         return value(submit(newKeyOn(shard),
-                new Order.Sale(List.of(new Split(shop, 100, 0)), false, "acme", null, USD, referring(reference))));
+                new Operation.Sale(List.of(new Split(shop, 100, 0)), false, "acme", null, USD, referring(reference))));
     }
 
     private List<Recorded> payments(SearchBy by, String text) {
@@ -45,7 +45,7 @@ final class SearchesTest extends CardScript {
     void aReferenceFindsItsTransactionsOnEveryShardInOrderAndAfterTheirSlotsHaveMoved() {
         List<Recorded> sales = IntStream.range(0, 9).mapToObj(i -> saleOn(i % 4, "order-1")).toList();
         saleOn(1, "order-2");
-        Recorded topUp = applied(new Order.Transfer(BANK, shop, 1, USD, referring("order-1")));
+        Recorded topUp = applied(new Operation.Transfer(BANK, shop, 1, USD, referring("order-1")));
         world.await(gateway.moveSlots(0, 5000, 3));
         assertThat(payments(SearchBy.REFERENCE, "order-1")).isEqualTo(sales);
         assertThat(all(cursor -> gateway.searches().transactions("order-1", cursor, 3))).hasSize(10).endsWith(topUp);
@@ -54,9 +54,9 @@ final class SearchesTest extends CardScript {
 
     @Test
     void aCaptureTakesItsHoldsReferenceUnlessItHasItsOwn() {
-        Order hold = new Order.Hold(customer(1, 100), shop, 10, USD, 600, referring("cart"));
-        Recorded first = applied(new Order.Capture(applied(hold).id(), 10, 0, Metadata.NONE));
-        Recorded second = applied(new Order.Capture(applied(hold).id(), 10, 0, referring("own")));
+        Operation hold = new Operation.Hold(customer(1, 100), shop, 10, USD, 600, referring("cart"));
+        Recorded first = applied(new Operation.Capture(applied(hold).id(), 10, 0, Metadata.NONE));
+        Recorded second = applied(new Operation.Capture(applied(hold).id(), 10, 0, referring("own")));
         assertThat(payments(SearchBy.REFERENCE, "cart")).containsExactly(first);
         assertThat(payments(SearchBy.REFERENCE, "own")).containsExactly(second);
     }
@@ -67,8 +67,8 @@ final class SearchesTest extends CardScript {
         String ann = customer(1, 10_000);
         List<Recorded> expected = new ArrayList<>();
         for (int i = 0; i < 600; i++) {
-            expected.add(applied(new Order.Hold(ann, shop, 10, USD, 600, referring("cart"))));
-            expected.add(applied(new Order.Release(expected.getLast().id())));
+            expected.add(applied(new Operation.Hold(ann, shop, 10, USD, 600, referring("cart"))));
+            expected.add(applied(new Operation.Release(expected.getLast().id())));
         }
         expected.add(saleOn(1, "cart"));
         assertThat(all(cursor -> gateway.searches().transactions("cart", cursor, 1000))).hasSize(601);

@@ -20,7 +20,7 @@ import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Facts;
 import org.payledger.ledger.model.IfShort;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.PaymentView;
 import org.payledger.ledger.model.Recorded;
@@ -104,7 +104,7 @@ final class SellersOrderTest {
             ledger.version = version;
             ledger.await(
                     ledger.gateway.createAccount(new AccountDefinition("pots", AccountKind.MERCHANT, "USD", 0, 0)));
-            payment = LedgerScript.value(ledger.submit(new Order.Sale(CART, true, null, "ann", "USD", Metadata.NONE)));
+            payment = LedgerScript.value(ledger.submit(new Operation.Sale(CART, true, null, "ann", "USD", Metadata.NONE)));
         }
 
         /** Beside the steps of a {@link Story}, {@code payout} empties the account of the second seller. */
@@ -114,7 +114,7 @@ final class SellersOrderTest {
                 String step = steps.get(i);
                 if (step.equals("payout")) {
                     long before = net("pots");
-                    ledger.submit(new Order.Transfer("pots", CardScript.BANK, 4000, "USD", Metadata.NONE,
+                    ledger.submit(new Operation.Transfer("pots", CardScript.BANK, 4000, "USD", Metadata.NONE,
                             IfShort.MOVE_LESS));
                     paidOut += before - net("pots");
                 } else if (Story.play(ledger, payment, described(step)) instanceof Outcome.Refused

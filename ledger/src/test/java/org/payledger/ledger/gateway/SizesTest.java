@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.payledger.ledger.gateway.calls.Page;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
@@ -27,7 +27,7 @@ final class SizesTest extends LedgerScript {
 
     @Test
     void pagesOfTheLargestPaymentsAreShortButHoldThemAll() {
-        IntStream.range(0, COUNT).forEach(_ -> applied(new Order.Payment(ann, shop, 10, 1, USD, LARGEST)));
+        IntStream.range(0, COUNT).forEach(_ -> applied(new Operation.Payment(ann, shop, 10, 1, USD, LARGEST)));
         assertThat(all(cursor -> gateway.payments(shop, null, null, cursor, COUNT)
                 .thenApply(list -> list.orElseThrow().page())))
                 .hasSize(COUNT);
@@ -41,10 +41,10 @@ final class SizesTest extends LedgerScript {
     @Test
     void aBatchOfSmallRequestsWithLargeAnswersFinishesWhenItsRemainderIsSentAgain() {
         List<Recorded> holds = new ArrayList<>();
-        IntStream.range(0, COUNT).forEach(_ -> holds.add(applied(new Order.Hold(ann, shop, 10, USD, 600, LARGEST))));
+        IntStream.range(0, COUNT).forEach(_ -> holds.add(applied(new Operation.Hold(ann, shop, 10, USD, 600, LARGEST))));
         for (int round = 0; round < 3; round++) {
             List<CompletableFuture<Outcome<Recorded>>> voids = holds.stream()
-                    .map(hold -> gateway.submit("{" + ann + "}" + hold.position(), new Order.Release(hold.id())))
+                    .map(hold -> gateway.submit("{" + ann + "}" + hold.position(), new Operation.Release(hold.id())))
                     .toList();
             world.pass(1_000_000);
             for (int i = voids.size() - 1; i >= 0; i--) {
@@ -58,7 +58,7 @@ final class SizesTest extends LedgerScript {
     @Test
     void pagesOfLargeTransactionsEndEarlyAndSkipNothing() {
         List<Recorded> paid = IntStream.range(0, 400)
-                .mapToObj(_ -> applied(new Order.Payment(ann, shop, 1, 0, USD, LARGEST))).toList();
+                .mapToObj(_ -> applied(new Operation.Payment(ann, shop, 1, 0, USD, LARGEST))).toList();
         assertThat(world.await(gateway.statement(shop, null, null, null, 1000)).orElseThrow().page().data())
                 .hasSizeBetween(1, 200);
         assertThat(this.<Tracked>all(
@@ -69,7 +69,7 @@ final class SizesTest extends LedgerScript {
 
     @Test
     void aPaymentTakesOnlySoManyRefunds() {
-        Order refund = new Order.Refund(applied(payment(ann, shop, 5000, 0)).id(), "", 1, Metadata.NONE);
+        Operation refund = new Operation.Refund(applied(payment(ann, shop, 5000, 0)).id(), "", 1, Metadata.NONE);
         IntStream.range(0, 1000).forEach(_ -> applied(refund));
         assertThat(reason(submit(refund))).isEqualTo(Refusal.Reason.TOO_MANY_REFUNDS);
     }

@@ -10,7 +10,7 @@ import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.IfShort;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Notice;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
@@ -21,7 +21,7 @@ import org.payledger.ledger.model.Tracked;
 final class SplitsTest extends CardScript {
     private final String other = merchant(1);
     private final List<Split> cart = List.of(new Split(shop, 6000, 600), new Split(other, 4000, 200));
-    private final Recorded payment = applied(new Order.Sale(cart, true, "acme", null, USD, Metadata.NONE));
+    private final Recorded payment = applied(new Operation.Sale(cart, true, "acme", null, USD, Metadata.NONE));
 
     private List<Long> kept() {
         return Stream.of(shop, other, FEES, "disputes:USD", PROCESSOR).map(this::balance).toList();
@@ -98,8 +98,8 @@ final class SplitsTest extends CardScript {
     @Test
     void aCaptureMayNameAnyMerchantsAndEachListsIt() {
         String ann = customer(2, 10_000);
-        Recorded hold = applied(new Order.Hold(ann, merchant(3), 10_000, USD, 60, Metadata.NONE));
-        Recorded capture = applied(new Order.Capture(hold.id(), 10_000, 800, Metadata.NONE, cart));
+        Recorded hold = applied(new Operation.Hold(ann, merchant(3), 10_000, USD, 60, Metadata.NONE));
+        Recorded capture = applied(new Operation.Capture(hold.id(), 10_000, 800, Metadata.NONE, cart));
         assertThat(figures(ann)).containsOnly(0L);
         assertThat(figures(other)).containsExactly(7600L, 3800L, 0L, 3800L);
         assertThat(world.await(gateway.payments(other, null, null, null, 10)).orElseThrow().page().data())

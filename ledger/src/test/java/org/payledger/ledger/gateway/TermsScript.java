@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 import org.payledger.ledger.gateway.accounts.Payable;
 import org.payledger.ledger.model.Leg;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.PayoutTerms;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
@@ -16,7 +16,7 @@ import org.payledger.ledger.model.Refusal;
 /** Stories of a shop with payout terms. */
 abstract class TermsScript extends CardScript {
     void setTerms(int delayDays, int reserveBps, int reserveDays) {
-        applied(new Order.SetTerms(shop, new PayoutTerms(delayDays, reserveBps, reserveDays), Metadata.NONE));
+        applied(new Operation.SetTerms(shop, new PayoutTerms(delayDays, reserveBps, reserveDays), Metadata.NONE));
     }
 
     /** The shop's available, delayed, reserved and payable. */
@@ -41,12 +41,12 @@ abstract class TermsScript extends CardScript {
     }
 
     /** A debit of the shop that runs on a shard, where it has a larger one. */
-    Order debitOn(int shard, long amount) {
-        return new Order.Legs(List.of(new Leg(payer(shard), USD, -amount - 1), new Leg(shop, USD, -amount),
+    Operation debitOn(int shard, long amount) {
+        return new Operation.Legs(List.of(new Leg(payer(shard), USD, -amount - 1), new Leg(shop, USD, -amount),
                 new Leg(BANK, USD, 2 * amount + 1)), Metadata.NONE);
     }
 
-    void assertRefused(Order debit) {
+    void assertRefused(Operation debit) {
         assertThat(reason(submit(debit))).isEqualTo(Refusal.Reason.INSUFFICIENT_FUNDS);
     }
 }

@@ -10,7 +10,7 @@ import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Leg;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.protocol.Command;
@@ -70,15 +70,15 @@ final class TurnsTest extends LedgerScript {
         assertThat(older).isNotDone();
     }
 
-    private void assertAppliedAtOnce(Order order) {
-        CompletableFuture<Outcome<Recorded>> outcome = gateway.submit(keyOn(1), order);
+    private void assertAppliedAtOnce(Operation operation) {
+        CompletableFuture<Outcome<Recorded>> outcome = gateway.submit(keyOn(1), operation);
         world.pass(SECOND);
         assertThat(outcome).isCompletedWithValueMatching(Outcome.Applied.class::isInstance);
     }
 
     /** It is executed on the home of the first. */
-    private static Order both(String first, String second) {
-        return new Order.Legs(
+    private static Operation both(String first, String second) {
+        return new Operation.Legs(
                 List.of(new Leg(first, USD, -200), new Leg(second, USD, -100), new Leg("funding:USD", USD, 300)),
                 Metadata.NONE);
     }

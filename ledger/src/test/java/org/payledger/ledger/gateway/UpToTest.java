@@ -16,7 +16,7 @@ import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.IfShort;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
@@ -31,7 +31,7 @@ import org.payledger.ledger.protocol.Reply;
 final class UpToTest extends CardScript {
     @Test
     void anUpToTransferMovesWhatEverySubAccountHasConfirmedLessTheDebt() {
-        applied(new Order.Transfer(shop, FEES, 50, USD, Metadata.NONE, IfShort.OWE));
+        applied(new Operation.Transfer(shop, FEES, 50, USD, Metadata.NONE, IfShort.OWE));
         for (int shard = 1; shard < 4; shard++)
             confirmedOn(shard, 100);
         cardOn(2, 7000, 0);
@@ -43,7 +43,7 @@ final class UpToTest extends CardScript {
     @Test
     void anUpToTransferMovesNoMoreThanItsAmountAndMayUseTheCreditLimit() {
         String ann = create(on(1, "ann"), AccountKind.CUSTOMER, USD, 30, 100);
-        Order sweep = new Order.Transfer(ann, BANK, 90, USD, Metadata.NONE, IfShort.MOVE_LESS);
+        Operation sweep = new Operation.Transfer(ann, BANK, 90, USD, Metadata.NONE, IfShort.MOVE_LESS);
         assertThat(List.of(moved(sweep), moved(sweep))).containsExactly(90L, 40L);
         assertThat(reason(submit(sweep))).isEqualTo(Refusal.Reason.INSUFFICIENT_FUNDS);
     }
@@ -74,8 +74,8 @@ final class UpToTest extends CardScript {
         assertThat(moved(payOut(1000))).isEqualTo(500);
     }
 
-    private Order again(long exactly) {
-        return new Order.Transfer(shop, BANK, 1000, USD, Metadata.NONE, IfShort.MOVE_LESS, exactly);
+    private Operation again(long exactly) {
+        return new Operation.Transfer(shop, BANK, 1000, USD, Metadata.NONE, IfShort.MOVE_LESS, exactly);
     }
 
     @Test
@@ -145,7 +145,7 @@ final class UpToTest extends CardScript {
 
     @ParameterizedTest
     @CsvSource({"1000, 170", "120, 120"})
-    void anUpToTransferMovesAsMuchOnAShardThatTheHomeHasLeftSinceItsClaim(long most, long expected) {
+    void anUpToTransferMovesAsMuchOnAShardThatTheHomeHasLeftSinceItsReservation(long most, long expected) {
         confirmedOn(0, 100);
         confirmedOn(1, 70);
         HoldingPort port = new HoldingPort(world.newPort());

@@ -11,13 +11,13 @@ import org.payledger.ledger.model.Actor;
 import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.SlotMap;
 
 /** What is written and read without records must be what the records' codec writes and reads. */
 final class FlatMessagesTest {
     private static final KeyHash KEY = new KeyHash(9000, new Digest(-1, 2));
-    private static final Order.Payment PAYMENT = new Order.Payment("ann", "shop", 1 << 20, 300, "USD",
+    private static final Operation.Payment PAYMENT = new Operation.Payment("ann", "shop", 1 << 20, 300, "USD",
             new Metadata(List.of(new Metadata.Label("order", "é"))));
 
     private final Encoder out = new Encoder(1);
@@ -25,25 +25,25 @@ final class FlatMessagesTest {
     @Test
     void commandsHaveTheBytesOfTheirRecords() {
         CommandWriter.payment(out, "-annshop".getBytes(UTF_8), 1, 3, 4, 4, 1 << 20, 300, "USD", PAYMENT.metadata());
-        byte[] order = out.take();
-        assertThat(order).isEqualTo(Frames.ORDERS.encode(PAYMENT));
-        CommandWriter.claim(out, 9000, -1, 2, 3, -4, 70, order, 0, order.length, Actor.NONE);
-        assertWrote(new Command.ClaimKey(KEY, new Digest(3, -4), 70, PAYMENT));
-        CommandWriter.claim(out, 9000, -1, 2, 3, -4, 70, order, 0, 0, Actor.NONE);
-        assertWrote(new Command.ClaimKey(KEY, new Digest(3, -4), 70, null));
+        byte[] operation = out.take();
+        assertThat(operation).isEqualTo(Frames.OPERATIONS.encode(PAYMENT));
+        CommandWriter.reserve(out, 9000, -1, 2, 3, -4, 70, operation, 0, operation.length, Actor.NONE);
+        assertWrote(new Command.ReserveKey(KEY, new Digest(3, -4), 70, PAYMENT));
+        CommandWriter.reserve(out, 9000, -1, 2, 3, -4, 70, operation, 0, 0, Actor.NONE);
+        assertWrote(new Command.ReserveKey(KEY, new Digest(3, -4), 70, null));
         List<Evidence> evidence = List.of(new Evidence.Unknown("ann"));
-        CommandWriter.execute(out, 9000, -1, 2, 1L << 50, order, 0, order.length, evidence, Actor.NONE);
+        CommandWriter.execute(out, 9000, -1, 2, 1L << 50, operation, 0, operation.length, evidence, Actor.NONE);
         assertWrote(new Command.Execute(KEY, 1L << 50, PAYMENT, List.of(), evidence));
-        CommandWriter.claim(out, 9000, -1, 2, 3, -4, 70, order, 0, order.length, -5);
-        assertWrote(new Command.ClaimKey(KEY, new Digest(3, -4), 70, PAYMENT, new Actor(-5)));
-        CommandWriter.execute(out, 9000, -1, 2, 1L << 50, order, 0, order.length, evidence, 6);
+        CommandWriter.reserve(out, 9000, -1, 2, 3, -4, 70, operation, 0, operation.length, -5);
+        assertWrote(new Command.ReserveKey(KEY, new Digest(3, -4), 70, PAYMENT, new Actor(-5)));
+        CommandWriter.execute(out, 9000, -1, 2, 1L << 50, operation, 0, operation.length, evidence, 6);
         assertWrote(new Command.Execute(KEY, 1L << 50, PAYMENT, List.of(), evidence, new Actor(6)));
     }
 
     @Test
     void repliesAreReadAsTheirRecords() {
-        List<Reply> replies = List.of(new Reply.Paid(77, 1L << 50), new Reply.Claimed(70, 5, false),
-                new Reply.Claimed(71, 6, true), Reply.LATER);
+        List<Reply> replies = List.of(new Reply.Paid(77, 1L << 50), new Reply.Reserved(70, 5, false),
+                new Reply.Reserved(71, 6, true), Reply.LATER);
         Frames.start(out);
         replies.forEach(reply -> Frames.REPLIES.write(out, reply));
         byte[] frame = Frames.finish(out, 8);

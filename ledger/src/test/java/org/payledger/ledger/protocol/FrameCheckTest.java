@@ -22,8 +22,8 @@ final class FrameCheckTest {
 
     static List<Command> outOfRange() {
         Counters huge = new Counters(0, new Exact(Long.MAX_VALUE, 0), Exact.ZERO);
-        return List.of(new Command.ClaimKey(new KeyHash(SlotMap.SLOTS, DIGEST), DIGEST, 0, null),
-                new Command.ClaimKey(new KeyHash(0, DIGEST), DIGEST, -1, null), new Command.Join("ann", 1 << 16),
+        return List.of(new Command.ReserveKey(new KeyHash(SlotMap.SLOTS, DIGEST), DIGEST, 0, null),
+                new Command.ReserveKey(new KeyHash(0, DIGEST), DIGEST, -1, null), new Command.Join("ann", 1 << 16),
                 new Command.BeginMove(-1, 5, 1), new Command.BeginMove(5, 5, 1), new Command.BeginMove(0, 5, -1),
                 new Command.Pack(new Move(0, 5, 0, 1, 1), new byte[1]), new Command.FlagOverdue(List.of(9L), 0),
                 new Command.Gather("ann", huge, Exact.ZERO, null),

@@ -62,7 +62,7 @@ class PackingWorkTest {
 
     /** The target ignores what a second driver packs once it has the slots. */
     @Test
-    void packingAgainLeavesWhatHasComeUnderAClaim() {
+    void packingAgainLeavesWhatHasComeUnderAReservation() {
         Move move = ((Reply.Moving) apply(new Command.BeginMove(0, SlotMap.SLOTS, 1))).move();
         apply(new Command.Pack(move, new byte[0]));
         apply(new Command.Park(new ParkedPage("key", clock, List.of(Notice.of(Fact.SUCCEEDED))), clock));

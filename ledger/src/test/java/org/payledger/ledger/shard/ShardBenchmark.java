@@ -18,7 +18,7 @@ import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Notice;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.protocol.Command;
@@ -41,7 +41,7 @@ public final class ShardBenchmark {
     private static final ThreadMXBean THREAD = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
     public enum Kind {
-        CREATE, ONE_STEP, CLAIM, EXECUTE, NOTICE, BALANCE
+        CREATE, ONE_STEP, RESERVATION, EXECUTE, NOTICE, BALANCE
     }
 
     public final long[] allocated = new long[Kind.values().length];
@@ -84,14 +84,14 @@ public final class ShardBenchmark {
         Arrays.fill(nanos, 0);
         Arrays.fill(allocated, 0);
         for (int frame = 0; frame < frames; frame++) {
-            List<Command.ClaimKey> claims = claims(true);
-            confirm(claims, write(Kind.ONE_STEP, claims));
-            List<Reply> claimed = write(Kind.CLAIM, claims(false));
+            List<Command.ReserveKey> reservations = reservations(true);
+            confirm(reservations, write(Kind.ONE_STEP, reservations));
+            List<Reply> reserved = write(Kind.RESERVATION, reservations(false));
             List<Command> executions = new ArrayList<>();
             for (int i = 0; i < CALLS; i++) {
                 executions.add(new Command.Execute(
                         new KeyHash(FOREIGN, new Digest(random.nextLong(), random.nextLong() | FOREIGN)),
-                        ((Reply.Claimed) claimed.get(i)).time(),
+                        ((Reply.Reserved) reserved.get(i)).time(),
                         payment(), List.of(), List.of()));
             }
             write(Kind.EXECUTE, executions).forEach(ShardBenchmark::paid);
@@ -103,11 +103,11 @@ public final class ShardBenchmark {
         }
     }
 
-    private void confirm(List<Command.ClaimKey> claims, List<Reply> payments) {
+    private void confirm(List<Command.ReserveKey> reservations, List<Reply> payments) {
         write(Kind.NOTICE, IntStream.range(0, CALLS).mapToObj(i -> {
             Reply.Paid paid = paid(payments.get(i));
             return new Command.Deliver(
-                    TransactionId.of(0, paid.position(), paid.time(), claims.get(i).key().prefix()),
+                    TransactionId.of(0, paid.position(), paid.time(), reservations.get(i).key().prefix()),
                     Notice.of(Fact.SUCCEEDED), List.of());
         }).toList()).forEach(reply -> Checks.invariant(reply instanceof Reply.Ok, "a payment is confirmed", reply));
     }
@@ -116,16 +116,16 @@ public final class ShardBenchmark {
         return (Reply.Paid) reply;
     }
 
-    private List<Command.ClaimKey> claims(boolean withOrders) {
-        return IntStream.range(0, CALLS).mapToObj(_ -> new Command.ClaimKey(
+    private List<Command.ReserveKey> reservations(boolean withOperations) {
+        return IntStream.range(0, CALLS).mapToObj(_ -> new Command.ReserveKey(
                 new KeyHash(random.nextInt(FOREIGN), new Digest(random.nextLong(), random.nextLong())),
-                new Digest(random.nextLong(), random.nextLong()), 0, withOrders ? payment() : null)).toList();
+                new Digest(random.nextLong(), random.nextLong()), 0, withOperations ? payment() : null)).toList();
     }
 
     /** Customers are uniform, and merchants follow Zipf's law. */
-    private Order.Payment payment() {
+    private Operation.Payment payment() {
         long amount = random.nextLong(100, 20_000);
-        Order.Payment payment = new Order.Payment("customer-" + random.nextInt(customers),
+        Operation.Payment payment = new Operation.Payment("customer-" + random.nextInt(customers),
                 "merchant-" + ((int) Math.pow(MERCHANTS, random.nextDouble()) - 1), amount, 30 + amount * 29 / 1000,
                 "USD", Metadata.NONE);
         boolean foreign = SlotMap.slotOf(payment.customer()) == FOREIGN

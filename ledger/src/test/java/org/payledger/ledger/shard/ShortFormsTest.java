@@ -24,7 +24,7 @@ import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Notice;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.ShortRecords;
 import org.payledger.ledger.model.SlotMap;
@@ -73,7 +73,7 @@ final class ShortFormsTest {
             assertThat(found.tracked().recorded()).isEqualTo(payment);
             assertThat(found.tracked().facts()).isEqualTo(Facts.SUCCEEDED);
         }
-        assertThat(apply(claim(2, 30))).isEqualTo(new Reply.Posted(payment, true));
+        assertThat(apply(reservation(2, 30))).isEqualTo(new Reply.Posted(payment, true));
         assertThat(((Reply.Found) read(new Query.Find(timeline.getLast().id()))).tracked().recorded())
                 .isEqualTo(timeline.getLast());
     }
@@ -97,9 +97,9 @@ final class ShortFormsTest {
 
     @Test
     void aPaymentWithAnActorKeepsItsShortFormAndSoDoesItsSuccess() {
-        var claim = (Command.ClaimKey) claim(1, 3);
+        var reservation = (Command.ReserveKey) reservation(1, 3);
         var actor = new Actor(-7);
-        var named = new Command.ClaimKey(claim.key(), claim.fingerprint(), 0, claim.order(), actor);
+        var named = new Command.ReserveKey(reservation.key(), reservation.fingerprint(), 0, reservation.operation(), actor);
         assertThat(FrameCheck.commands(frame(Frames.COMMANDS, named))).isEqualTo(8);
         Reply.Paid paid = (Reply.Paid) apply(named);
         TransactionId id = TransactionId.of(0, paid.position(), paid.time(), key(1).prefix());
@@ -113,7 +113,7 @@ final class ShortFormsTest {
         assertThat(found.transaction().actor()).isEqualTo(actor);
         assertThat(Transaction.CODEC.decode(Transaction.CODEC.encode(found.transaction())))
                 .isEqualTo(found.transaction());
-        assertThat(apply(claim)).isEqualTo(new Reply.Posted(found, true));
+        assertThat(apply(reservation)).isEqualTo(new Reply.Posted(found, true));
     }
 
     @Test
@@ -148,13 +148,13 @@ final class ShortFormsTest {
         return new KeyHash(number, new Digest(number * 0x1234_5678_9ABCL, number));
     }
 
-    private static Command claim(int number, long fee) {
-        return new Command.ClaimKey(key(number), new Digest(1, 2), 0,
-                new Order.Payment("ann", "shop", 100, fee, "EUR", LABELS));
+    private static Command reservation(int number, long fee) {
+        return new Command.ReserveKey(key(number), new Digest(1, 2), 0,
+                new Operation.Payment("ann", "shop", 100, fee, "EUR", LABELS));
     }
 
     private TransactionId pay(int number, long fee) {
-        Reply.Paid paid = (Reply.Paid) apply(claim(number, fee));
+        Reply.Paid paid = (Reply.Paid) apply(reservation(number, fee));
         return TransactionId.of(0, paid.position(), paid.time(), key(number).prefix());
     }
 

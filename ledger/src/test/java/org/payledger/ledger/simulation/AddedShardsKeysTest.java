@@ -13,7 +13,7 @@ import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
@@ -54,7 +54,7 @@ final class AddedShardsKeysTest {
 
     private void send(String key, String payer, int day) {
         var paid = (Outcome.Applied<Recorded>) world
-                .await(gateway.submit(key, new Order.Payment(payer, "shop", 1, 0, "USD", Metadata.NONE)));
+                .await(gateway.submit(key, new Operation.Payment(payer, "shop", 1, 0, "USD", Metadata.NONE)));
         Use last = uses.get(key);
         boolean isNew = last == null || !last.id.equals(paid.value().id());
         assertThat(paid.replayed()).isEqualTo(!isNew);

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.janitor.Janitor;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.SearchBy;
 import org.payledger.ledger.protocol.Command;
@@ -23,13 +23,13 @@ final class AfterALossTest extends ForcedLedger {
         World growing = new World(1, world.rules, 3, 1);
         Gateway old = growing.newGateway();
         String farKey = "{" + ann + "}order";
-        Order payout = new Order.Transfer(bob.id(), "funding:USD", 5, USD, Metadata.NONE);
+        Operation payout = new Operation.Transfer(bob.id(), "funding:USD", 5, USD, Metadata.NONE);
         growing.await(old.createAccount(bob));
         growing.send(3, new Command.Tick());
         int committed = growing.shards.getFirst().entries();
         growing.await(old.submit(farKey, payout));
         growing.shards.getFirst().goBackTo(committed);
-        assertThat(growing.order(Map.of(0, committed, 3, 1))).isEmpty();
+        assertThat(growing.requestForce(Map.of(0, committed, 3, 1))).isEmpty();
         List<Janitor> janitors = IntStream.range(0, 4).mapToObj(shard -> new Janitor(old, shard)).toList();
         for (int round = 0; round < 8; round++) {
             IntStream.range(0, 4).forEach(shard -> growing.shards.get(shard).inform(janitors.get(shard)));

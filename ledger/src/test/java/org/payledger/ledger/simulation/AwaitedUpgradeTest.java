@@ -33,7 +33,7 @@ final class AwaitedUpgradeTest extends ForcedLedger {
             // The rival's mending, as release 0.5.0 did it.
             Doubt doubt = Objects.requireNonNull(((Reply.Doubting) world.ask(LOSER, new Query.Doubts())).doubt());
             IntStream.of(SURVIVOR, THIRD).forEach(shard -> world.send(shard, new Command.Fence(doubt)));
-            world.send(LOSER, new Command.Reclaim(doubt, List.of(), true), Mended.set(Register.UNSET, 1));
+            world.send(LOSER, new Command.RebuildReservations(doubt, List.of(), true), Mended.set(Register.UNSET, 1));
             applied(name, deposit);
             forceTheRival.run();
         } else {

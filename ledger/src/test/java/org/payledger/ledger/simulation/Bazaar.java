@@ -13,7 +13,7 @@ import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Leg;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Notice;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.PayoutTerms;
 import org.payledger.ledger.model.Recorded;
@@ -42,7 +42,7 @@ final class Bazaar {
 
     void setTerms(World world, PayoutTerms terms) {
         for (int i = 0; i < MERCHANTS; i++)
-            world.await(world.newGateway().submit("t" + i, new Order.SetTerms("m" + i, terms, Metadata.NONE)));
+            world.await(world.newGateway().submit("t" + i, new Operation.SetTerms("m" + i, terms, Metadata.NONE)));
     }
 
     void story() {
@@ -57,11 +57,11 @@ final class Bazaar {
             });
             case 2 -> pay(amount, payment -> {
                 for (int i = 0; i < 3; i++) {
-                    submit(new Order.Refund(payment.id(), "", 1 + random.nextLong(amount), Metadata.NONE), _ -> {});
+                    submit(new Operation.Refund(payment.id(), "", 1 + random.nextLong(amount), Metadata.NONE), _ -> {});
                 }
             });
             case 3 -> payOut(random.nextInt(8) == 0 ? "fees:" + USD : merchant());
-            case 4 -> submit(new Order.Transfer(merchant(), shopper(), amount, USD, Metadata.NONE), _ -> {});
+            case 4 -> submit(new Operation.Transfer(merchant(), shopper(), amount, USD, Metadata.NONE), _ -> {});
             default -> pay(amount, _ -> {});
         }
     }
@@ -70,19 +70,19 @@ final class Bazaar {
     void refundRush(World world, int count) {
         List<Recorded> payments = new ArrayList<>();
         for (int i = 0; i < count; i++) {
-            submit(new Order.Payment(shopper(), "m0", 100, 10, USD, Metadata.NONE), payments::add);
+            submit(new Operation.Payment(shopper(), "m0", 100, 10, USD, Metadata.NONE), payments::add);
         }
         world.scheduler.runUntil(() -> cluster.unanswered == 0, 60_000_000);
-        submit(new Order.Transfer("m0", "funding:" + USD, 45L * count, USD, Metadata.NONE), _ -> {});
-        submit(new Order.Transfer("fees:" + USD, "funding:" + USD, 5L * count, USD, Metadata.NONE), _ -> {});
+        submit(new Operation.Transfer("m0", "funding:" + USD, 45L * count, USD, Metadata.NONE), _ -> {});
+        submit(new Operation.Transfer("fees:" + USD, "funding:" + USD, 5L * count, USD, Metadata.NONE), _ -> {});
         world.scheduler.runUntil(() -> cluster.unanswered == 0, 60_000_000);
-        payments.forEach(payment -> submit(new Order.Refund(payment.id(), "", 100, Metadata.NONE), _ -> {}));
+        payments.forEach(payment -> submit(new Operation.Refund(payment.id(), "", 100, Metadata.NONE), _ -> {}));
     }
 
     /** Many transactions that each debit three merchants, whose funds are enough for half of them. */
     void legsRush(World world, int count) {
         for (int i = 0; i < 300; i++) {
-            submit(new Order.Payment(shopper(), "m" + i % MERCHANTS, count / 2, 0, USD, Metadata.NONE), _ -> {});
+            submit(new Operation.Payment(shopper(), "m" + i % MERCHANTS, count / 2, 0, USD, Metadata.NONE), _ -> {});
         }
         world.scheduler.runUntil(() -> cluster.unanswered == 0, 60_000_000);
         for (int i = 0; i < count; i++) {
@@ -91,7 +91,7 @@ final class Bazaar {
             for (int leg = 0; leg < 3; leg++) {
                 legs.add(new Leg("m" + (first + leg) % MERCHANTS, USD, -100));
             }
-            submit(new Order.Legs(legs, Metadata.NONE), _ -> {});
+            submit(new Operation.Legs(legs, Metadata.NONE), _ -> {});
         }
     }
 
@@ -107,31 +107,31 @@ final class Bazaar {
         }
     }
 
-    private Order toEach(List<String> accounts, long amount) {
+    private Operation toEach(List<String> accounts, long amount) {
         List<Leg> legs = new ArrayList<>(accounts.stream().map(id -> new Leg(id, USD, amount)).toList());
         Collections.shuffle(legs, random);
         legs.add(new Leg("funding:" + USD, USD, -amount * accounts.size()));
-        return new Order.Legs(legs, Metadata.NONE);
+        return new Operation.Legs(legs, Metadata.NONE);
     }
 
     private void payOut(String account) {
         cluster.call((gateway, _) -> gateway.account(account), view -> {
             long available = view.orElseThrow().available().longValueExact();
             for (int i = 1; i <= 2; i++) {
-                submit(new Order.Transfer(account, "funding:" + USD, Math.max(1, available / i), USD, Metadata.NONE),
+                submit(new Operation.Transfer(account, "funding:" + USD, Math.max(1, available / i), USD, Metadata.NONE),
                         _ -> {});
             }
         });
     }
 
     private void pay(long amount, Consumer<Recorded> then) {
-        submit(new Order.Payment(shopper(), merchant(), amount, random.nextLong(amount / 4 + 1), USD, Metadata.NONE),
+        submit(new Operation.Payment(shopper(), merchant(), amount, random.nextLong(amount / 4 + 1), USD, Metadata.NONE),
                 then);
     }
 
-    private void submit(Order order, Consumer<Recorded> whenApplied) {
+    private void submit(Operation operation, Consumer<Recorded> whenApplied) {
         String key = "k" + keys++;
-        cluster.call((gateway, wanted) -> gateway.submit(key, order, wanted), outcome -> {
+        cluster.call((gateway, wanted) -> gateway.submit(key, operation, wanted), outcome -> {
             if (outcome instanceof Outcome.Applied<Recorded> applied) whenApplied.accept(applied.value());
         });
     }

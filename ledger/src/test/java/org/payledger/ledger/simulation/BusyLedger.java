@@ -14,7 +14,7 @@ import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Leg;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Notice;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
@@ -67,7 +67,7 @@ final class BusyLedger {
         world.weather = Weather.random(random);
         long duration = random.nextLong(SECOND / 50, 2 * SECOND);
         for (int left = random.nextInt(20, 100); left > 0; left--)
-            world.scheduler.after(random.nextLong(duration), random.nextInt(4) == 0 ? this::report : this::order);
+            world.scheduler.after(random.nextLong(duration), random.nextInt(4) == 0 ? this::report : this::operation);
         for (int left = random.nextInt(10); left > 0; left--)
             world.scheduler.after(random.nextLong(duration), this::disturb);
         world.pass(duration + random.nextLong(SECOND));
@@ -76,10 +76,10 @@ final class BusyLedger {
         return world;
     }
 
-    private void order() {
+    private void operation() {
         String key = key(random.nextInt(12) == 0 ? keys : ++keys);
-        Order order = newOrder();
-        clients.call(gateway -> gateway.submit(key, order), outcome -> {
+        Operation operation = newOperation();
+        clients.call(gateway -> gateway.submit(key, operation), outcome -> {
             if (!(outcome instanceof Outcome.Applied<Recorded>(Recorded made, _))) return;
             switch (made.cause()) {
                 case Cause.Payment _ -> payments.add(made.id());
@@ -89,24 +89,24 @@ final class BusyLedger {
         });
     }
 
-    private Order newOrder() {
+    private Operation newOperation() {
         long amount = random.nextLong(1, 100);
         String customer = pick(CUSTOMERS);
         String merchant = random.nextInt(30) == 0 ? "nobody" : pick(MERCHANTS);
         Metadata none = Metadata.NONE;
         int kind = random.nextInt(20);
-        if (kind < 2) return new Order.Transfer("funding:USD", customer, amount, USD, none);
-        if (kind < 6) return new Order.Transfer(pick(List.of(merchant, "fees:USD")), "funding:USD", amount, USD, none);
+        if (kind < 2) return new Operation.Transfer("funding:USD", customer, amount, USD, none);
+        if (kind < 6) return new Operation.Transfer(pick(List.of(merchant, "fees:USD")), "funding:USD", amount, USD, none);
         if (kind == 6) {
-            return new Order.Legs(List.of(new Leg(customer, USD, -amount), new Leg(merchant, USD, -amount / 2 - 1),
+            return new Operation.Legs(List.of(new Leg(customer, USD, -amount), new Leg(merchant, USD, -amount / 2 - 1),
                     new Leg("fees:USD", USD, amount + amount / 2 + 1)), none);
         }
-        if (kind == 7) return new Order.Hold(customer, merchant, amount, USD, random.nextInt(1, 3), none);
-        if (kind == 8 && !holds.isEmpty()) return new Order.Capture(pick(holds), amount / 2 + 1, 1, none);
-        if (kind == 9 && !holds.isEmpty()) return new Order.Release(pick(holds));
-        if (kind == 10 && !reversible.isEmpty()) return new Order.Reversal(pick(reversible), none);
-        if (kind == 11 && !payments.isEmpty()) return new Order.Refund(pick(payments), "", amount / 3 + 1, none);
-        return new Order.Payment(customer, merchant, amount, random.nextLong(amount / 4 + 1), USD, none);
+        if (kind == 7) return new Operation.Hold(customer, merchant, amount, USD, random.nextInt(1, 3), none);
+        if (kind == 8 && !holds.isEmpty()) return new Operation.Capture(pick(holds), amount / 2 + 1, 1, none);
+        if (kind == 9 && !holds.isEmpty()) return new Operation.Release(pick(holds));
+        if (kind == 10 && !reversible.isEmpty()) return new Operation.Reversal(pick(reversible), none);
+        if (kind == 11 && !payments.isEmpty()) return new Operation.Refund(pick(payments), "", amount / 3 + 1, none);
+        return new Operation.Payment(customer, merchant, amount, random.nextLong(amount / 4 + 1), USD, none);
     }
 
     private void report() {

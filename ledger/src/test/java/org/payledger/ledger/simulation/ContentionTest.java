@@ -15,7 +15,7 @@ import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.PayoutTerms;
 import org.payledger.ledger.model.Recorded;
@@ -115,13 +115,13 @@ final class ContentionTest {
             world.await(gateway.createAccount(new AccountDefinition("c" + i, AccountKind.CUSTOMER, "USD", 100, 0)));
             Outcome<Recorded> paid = world
                     .await(gateway.submit("pay" + i,
-                            new Order.Payment("c" + i, "shop", 100, 10, "USD", Metadata.NONE)));
+                            new Operation.Payment("c" + i, "shop", 100, 10, "USD", Metadata.NONE)));
             payments.add(((Outcome.Applied<Recorded>) paid).value().id());
         }
         world.await(
-                gateway.submit("out", new Order.Transfer("shop", "funding:USD", 90L * PAYMENTS, "USD", Metadata.NONE)));
+                gateway.submit("out", new Operation.Transfer("shop", "funding:USD", 90L * PAYMENTS, "USD", Metadata.NONE)));
         world.await(gateway.submit("fees",
-                new Order.Transfer("fees:USD", "funding:USD", 10L * PAYMENTS, "USD", Metadata.NONE)));
+                new Operation.Transfer("fees:USD", "funding:USD", 10L * PAYMENTS, "USD", Metadata.NONE)));
 
         world.weather = new Weather(0, 0, 0, 20_000);
         Clients clients = new Clients(world);
@@ -131,7 +131,7 @@ final class ContentionTest {
             Fact fact = new Fact(Fact.Type.REFUND_SUCCEEDED, "r", world.random.nextLong(10, 101));
             boolean keyed = i % 3 == 0;
             world.scheduler.after(world.random.nextLong(1_000_000), () -> clients.call(any -> keyed
-                    ? any.submit(key, new Order.Refund(payment, "r", fact.amount(), Metadata.NONE)).thenApply(_ -> true)
+                    ? any.submit(key, new Operation.Refund(payment, "r", fact.amount(), Metadata.NONE)).thenApply(_ -> true)
                     : any.notify(payment, fact).thenApply(_ -> true), _ -> {}));
         }
         world.pass(1_000_000);

@@ -17,7 +17,7 @@ import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
@@ -44,15 +44,15 @@ abstract class ForcedLedger {
     final String shop = account("shop", LOSER);
     final AccountDefinition bob = new AccountDefinition(account("bob", LOSER), AccountKind.CUSTOMER, USD, 50, 0);
     final String key = key("order");
-    final Order payment = new Order.Payment(ann, shop, 100, 0, USD, Metadata.NONE);
-    final Order deposit = new Order.Transfer("funding:USD", shop, 5, USD, Metadata.NONE);
+    final Operation payment = new Operation.Payment(ann, shop, 100, 0, USD, Metadata.NONE);
+    final Operation deposit = new Operation.Transfer("funding:USD", shop, 5, USD, Metadata.NONE);
     World.Node node = world.new Node();
     Gateway gateway = node.gateway;
     int surviving;
 
     void holdBackAStepOfLaterClocks(RuleVersion version) {
         open(version);
-        Order payout = new Order.Transfer(ann, "funding:USD", 100, USD, Metadata.NONE);
+        Operation payout = new Operation.Transfer(ann, "funding:USD", 100, USD, Metadata.NONE);
         PausingPort port = new PausingPort(world);
         world.setDate(LOSER, 60 * SECOND);
         var held = new Gateway(port, world.rules, world::map).submit(key, payout);
@@ -158,11 +158,11 @@ abstract class ForcedLedger {
         }
     }
 
-    /** The order for a copy of the first shard is declined. That for one with its whole log is then obeyed, and mended. */
+    /** The force request for a copy of the first shard is declined. That for one with its whole log is then obeyed, and mended. */
     void assertDeclined(SimulatedShard.Copy copy, String reason) {
         SimulatedShard.Copy whole = loser.copy(loser.entries());
         copy.takeOver();
-        assertThat(world.order(Map.of(LOSER, copy.committed)).orElse("obeyed")).contains(reason);
+        assertThat(world.requestForce(Map.of(LOSER, copy.committed)).orElse("obeyed")).contains(reason);
         whole.takeOver();
         loser.force();
         mend();
@@ -172,8 +172,8 @@ abstract class ForcedLedger {
         assertThatThrownBy(() -> world.await(answer)).isInstanceOf(Unavailable.class);
     }
 
-    TransactionId applied(String name, Order order) {
-        Outcome<Recorded> outcome = world.await(gateway.submit(name, order));
+    TransactionId applied(String name, Operation operation) {
+        Outcome<Recorded> outcome = world.await(gateway.submit(name, operation));
         assertThat(outcome).isInstanceOf(Outcome.Applied.class);
         return ((Outcome.Applied<Recorded>) outcome).value().id();
     }

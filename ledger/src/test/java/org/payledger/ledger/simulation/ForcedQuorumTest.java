@@ -15,11 +15,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class ForcedQuorumTest {
     @ParameterizedTest
     @EnumSource
-    void everyOrderThatIsObeyedIsMendedExactly(JudgedStory.Kind kind) {
-        Map<String, Integer> orders = new ConcurrentSkipListMap<>();
+    void everyForceRequestThatIsObeyedIsMendedExactly(JudgedStory.Kind kind) {
+        Map<String, Integer> forceRequests = new ConcurrentSkipListMap<>();
         StorySeeds.tell(StorySeeds.oneIn(10),
-                seed -> new JudgedStory(seed, kind, outcome -> orders.merge(outcome, 1, Integer::sum)).run());
-        System.out.println(kind + ", the first order after each loss: " + orders);
+                seed -> new JudgedStory(seed, kind, outcome -> forceRequests.merge(outcome, 1, Integer::sum)).run());
+        System.out.println(kind + ", the first force request after each loss: " + forceRequests);
     }
 
     /** Release 0.5.0 lost some of its entries by forcing another copy, which no shard remembers. */

@@ -21,7 +21,7 @@ import org.payledger.ledger.protocol.Move;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.state.RuleVersion;
 
-/** A copy's log ends with entries that it does not know to be committed, and it is ordered to force the quorum. */
+/** A copy's log ends with entries that it does not know to be committed, and it is asked to force the quorum. */
 final class ForcedTailTest extends ForcedLedger {
     private final SimulatedShard payersShard = world.shards.get(SURVIVOR);
 
@@ -91,7 +91,7 @@ final class ForcedTailTest extends ForcedLedger {
 
     /** No shard has a result for the key, but nothing would lead a retry to the deposed leader's. */
     @Test
-    void aSecondStepIsCutIfAnotherForcedQuorumHasSinceLostItsClaim() {
+    void aSecondStepIsCutIfAnotherForcedQuorumHasSinceLostItsReservation() {
         int known = warmUpThePayersShard();
         applied(key, payment);
         SimulatedShard.Copy deposed = payersShard.copy(payersShard.entries());
@@ -107,13 +107,13 @@ final class ForcedTailTest extends ForcedLedger {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aSecondStepIsCutIfItsClaimHasSinceBeenRenewed(boolean renewalIsInATailToo) {
+    void aSecondStepIsCutIfItsReservationHasSinceBeenRenewed(boolean renewalIsInATailToo) {
         int known = warmUpThePayersShard();
         applied(key, payment);
-        var claim = (Command.ClaimKey) loser.commands().filter(Command.ClaimKey.class::isInstance).toList().getLast();
-        long claimed = ((Reply.Claimed) world.send(LOSER, claim)).time();
+        var reservation = (Command.ReserveKey) loser.commands().filter(Command.ReserveKey.class::isInstance).toList().getLast();
+        long reserved = ((Reply.Reserved) world.send(LOSER, reservation)).time();
         int beforeTheRenewal = loser.entries();
-        world.send(LOSER, new Command.Renew(claim, claimed));
+        world.send(LOSER, new Command.Renew(reservation, reserved));
 
         force(renewalIsInATailToo ? Map.of(LOSER, beforeTheRenewal, SURVIVOR, known) : Map.of(SURVIVOR, known));
         assertThat(balance(shop)).isEqualTo(100);
@@ -203,27 +203,27 @@ final class ForcedTailTest extends ForcedLedger {
         open(RuleVersion.LATEST);
         move(slot(), THIRD);
         loser.goBackTo(surviving);
-        var order = new SimulatedOrder(world, Map.of(LOSER, surviving, SURVIVOR, payersShard.entries()));
-        assertThat(order.hear(SURVIVOR)).isInstanceOf(Inquest.Wait.class);
-        assertThat(order.hear(LOSER)).isInstanceOf(Inquest.Decline.class);
+        var forceRequest = new SimulatedForceRequest(world, Map.of(LOSER, surviving, SURVIVOR, payersShard.entries()));
+        assertThat(forceRequest.hear(SURVIVOR)).isInstanceOf(Inquest.Wait.class);
+        assertThat(forceRequest.hear(LOSER)).isInstanceOf(Inquest.Decline.class);
     }
 
     @Test
     void noCopyObeysBeforeTheOtherHasAcceptedIt() {
         open(RuleVersion.LATEST);
-        var order = new SimulatedOrder(world, Map.of(LOSER, surviving, SURVIVOR, payersShard.entries()));
-        assertThat(order.hear(LOSER)).isInstanceOf(Inquest.Wait.class);
-        assertThat(order.hear(SURVIVOR)).isInstanceOf(Inquest.Wait.class);
-        assertThat(order.hear(SURVIVOR)).isInstanceOf(Inquest.Wait.class);
-        assertThat(order.hear(LOSER)).isInstanceOf(Inquest.Obey.class);
-        assertThat(order.hear(SURVIVOR)).isInstanceOf(Inquest.Obey.class);
+        var forceRequest = new SimulatedForceRequest(world, Map.of(LOSER, surviving, SURVIVOR, payersShard.entries()));
+        assertThat(forceRequest.hear(LOSER)).isInstanceOf(Inquest.Wait.class);
+        assertThat(forceRequest.hear(SURVIVOR)).isInstanceOf(Inquest.Wait.class);
+        assertThat(forceRequest.hear(SURVIVOR)).isInstanceOf(Inquest.Wait.class);
+        assertThat(forceRequest.hear(LOSER)).isInstanceOf(Inquest.Obey.class);
+        assertThat(forceRequest.hear(SURVIVOR)).isInstanceOf(Inquest.Obey.class);
     }
 
     @Test
-    void noOrderIsObeyedWhileAShardIsSilent() {
+    void noForceRequestIsObeyedWhileAShardIsSilent() {
         open(RuleVersion.LATEST);
         world.setReachable(THIRD, false);
-        assertThatThrownBy(() -> world.order(Map.of(LOSER, surviving))).isInstanceOf(Unavailable.class);
+        assertThatThrownBy(() -> world.requestForce(Map.of(LOSER, surviving))).isInstanceOf(Unavailable.class);
     }
 
     /** Returns how many entries the survivor knows to be committed. */
@@ -250,7 +250,7 @@ final class ForcedTailTest extends ForcedLedger {
     }
 
     private void force(Map<Integer, Integer> committed) {
-        assertThat(world.order(committed)).isEmpty();
+        assertThat(world.requestForce(committed)).isEmpty();
         world.follow(RuleVersion.LATEST);
         mend();
         mend();
@@ -268,7 +268,7 @@ final class ForcedTailTest extends ForcedLedger {
     }
 
     private void assertDeclinedForAHandover(int known) {
-        assertThat(world.order(Map.of(LOSER, known)).orElse("obeyed")).contains("lacks the handover", "shard 2");
+        assertThat(world.requestForce(Map.of(LOSER, known)).orElse("obeyed")).contains("lacks the handover", "shard 2");
     }
 
     /** The third shard stops serving a slot, which has yet to reach its next owner. */

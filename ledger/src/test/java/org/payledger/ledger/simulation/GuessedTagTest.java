@@ -15,7 +15,7 @@ import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.protocol.Command;
@@ -30,7 +30,7 @@ final class GuessedTagTest extends ForcedLedger {
     private static final long DAY = 86_400 * SECOND;
 
     private final String cy = account("cy", LOSER);
-    private final Order ofCy = new Order.Transfer(cy, shop, 100, USD, Metadata.NONE);
+    private final Operation ofCy = new Operation.Transfer(cy, shop, 100, USD, Metadata.NONE);
     private final String basket = account("basket", LOSER);
     private final String tagged = taggedWith(basket);
     private final String taggedElsewhere = "{" + account("basket", THIRD) + "}order";
@@ -42,8 +42,8 @@ final class GuessedTagTest extends ForcedLedger {
 
     @ParameterizedTest
     @CsvSource({"V0_3,false", "V0_3,true", "V0_5,false", "V0_5,true"})
-    void aRefundThatIsNotKnownToBeCommittedIsReplayedAfterARival(RuleVersion ofThePayment, boolean losesTheClaim) {
-        assertRefundedOnce(ofThePayment, true, losesTheClaim);
+    void aRefundThatIsNotKnownToBeCommittedIsReplayedAfterARival(RuleVersion ofThePayment, boolean losesTheReservation) {
+        assertRefundedOnce(ofThePayment, true, losesTheReservation);
     }
 
     /** The tag is none of the accounts. All shards are forced, as when two of three nodes are lost, so no rival is ruled out. */
@@ -51,18 +51,18 @@ final class GuessedTagTest extends ForcedLedger {
     @CsvSource({"REFUND,V0_3", "REFUND,V0_4", "VOID,V0_3", "VOID,V0_4", "REVERSAL,V0_3", "REVERSAL,V0_4"})
     void aTaggedKeyOfAnOlderReleaseIsReplayed(Kind kind, RuleVersion madeBy) {
         open(madeBy);
-        Order order = prepare(kind);
-        TransactionId made = inTwoSteps(order);
+        Operation operation = prepare(kind);
+        TransactionId made = inTwoSteps(operation);
         world.follow(RuleVersion.V0_4);
         forceAllLater();
         assertThat(world.await(gateway.cases(true, null, 10)).toString()).doesNotContain("STRANDED_SLOTS");
         assertThat(world.await(Janitor.hasMended(gateway, LOSER))).isTrue();
-        assertThat(applied(tagged, order)).isEqualTo(made);
+        assertThat(applied(tagged, operation)).isEqualTo(made);
     }
 
     @ParameterizedTest
     @EnumSource
-    void aTaggedKeyIsNotClaimedInAnotherSlot(Kind kind) {
+    void aTaggedKeyIsNotReservedInAnotherSlot(Kind kind) {
         open(RuleVersion.LATEST);
         inTwoSteps(prepare(kind));
         forceAllLater();
@@ -70,7 +70,7 @@ final class GuessedTagTest extends ForcedLedger {
         assertThat(loser.commands()).noneMatch(Command.Restate.class::isInstance);
     }
 
-    /** The slot left, the rival renewed the claim there, and the slot returned. Only that claim still tells the tag. */
+    /** The slot left, the rival renewed the reservation there, and the slot returned. Only that reservation still tells the tag. */
     @ParameterizedTest
     @EnumSource
     void aTaggedKeyThatARivalRenewedLeadsToItsFirstResult(Kind kind) {
@@ -83,12 +83,12 @@ final class GuessedTagTest extends ForcedLedger {
     }
 
     @Test
-    void aKeyThatLostItsClaimWhileARivalServedPaysOnce() {
+    void aKeyThatLostItsReservationWhileARivalServedPaysOnce() {
         assertPaidOnceAfterAMove(false);
     }
 
     @Test
-    void aKeyWithALostClaimPaysOnceThoughAMoveBroughtAGuess() {
+    void aKeyWithALostReservationPaysOnceThoughAMoveBroughtAGuess() {
         assertPaidOnceAfterAMove(true);
     }
 
@@ -100,9 +100,9 @@ final class GuessedTagTest extends ForcedLedger {
         assertThat(balance(cy)).isEqualTo(FUNDS - 100);
     }
 
-    /** The first mending gives the key a claim in the plain slot, which outlives the true one. */
+    /** The first mending gives the key a reservation in the plain slot, which outlives the true one. */
     @Test
-    void theNextUseOfAKeyWithAGuessedClaimIsNoContradiction() {
+    void theNextUseOfAKeyWithAGuessedReservationIsNoContradiction() {
         TransactionId made = payUnderATagLikeAGuess();
         world.pass(20 * DAY);
         forceAllLater();
@@ -119,7 +119,7 @@ final class GuessedTagTest extends ForcedLedger {
     @EnumSource(names = {"V0_3", "V0_4"})
     void aKeyWhoseTagCannotBeAGuessIsReplayed(RuleVersion madeBy) {
         open(madeBy);
-        Order refund = prepare(Kind.REFUND);
+        Operation refund = prepare(Kind.REFUND);
         node.takesTwoSteps = true;
         TransactionId made = applied(taggedWith(shop), refund);
         node.takesTwoSteps = false;
@@ -146,8 +146,8 @@ final class GuessedTagTest extends ForcedLedger {
 
     private void assertRenewedKeyIsReplayed(Kind kind, boolean isGuessed) {
         open(RuleVersion.V0_5);
-        Order order = prepare(kind);
-        TransactionId made = inTwoSteps(order);
+        Operation operation = prepare(kind);
+        TransactionId made = inTwoSteps(operation);
         int unexecuted = loser.entries() - 1;
         if (isGuessed) {
             world.shards.get(SURVIVOR).force();
@@ -157,13 +157,13 @@ final class GuessedTagTest extends ForcedLedger {
         loser.loseAllBut(unexecuted);
         mend();
         move(SlotMap.slotOf(basket), THIRD);
-        assertThat(applied(tagged, order)).isNotEqualTo(made);
+        assertThat(applied(tagged, operation)).isNotEqualTo(made);
         move(SlotMap.slotOf(basket), LOSER);
         forceTheRival.run();
         upgrade();
         mend();
         mend();
-        assertThat(applied(tagged, order)).isEqualTo(made);
+        assertThat(applied(tagged, operation)).isEqualTo(made);
     }
 
     /** The true tag is the payer, whose slot leaves and comes back. */
@@ -185,9 +185,9 @@ final class GuessedTagTest extends ForcedLedger {
         world.await(gateway.createAccount(new AccountDefinition(cy, AccountKind.CUSTOMER, USD, FUNDS, 0)));
         world.await(gateway.createAccount(new AccountDefinition(payee, AccountKind.MERCHANT, USD, 0, 0)));
         surviving = loser.entries();
-        int unclaimed = world.shards.get(SURVIVOR).entries();
+        int unreserved = world.shards.get(SURVIVOR).entries();
         String plain = plainKey("transfer");
-        Order transfer = new Order.Transfer(cy, payee, 100, USD, Metadata.NONE);
+        Operation transfer = new Operation.Transfer(cy, payee, 100, USD, Metadata.NONE);
         applied(plain, transfer);
         world.follow(RuleVersion.V0_5);
         if (bringsAGuess) world.shards.get(THIRD).force();
@@ -195,7 +195,7 @@ final class GuessedTagTest extends ForcedLedger {
         move(SlotMap.slotOf(payee), LOSER);
         Runnable forceTheRival = loser.keepRival();
         loser.loseAllBut(surviving);
-        world.shards.get(SURVIVOR).loseAllBut(unclaimed);
+        world.shards.get(SURVIVOR).loseAllBut(unreserved);
         mend();
         forceTheRival.run();
         upgrade();
@@ -215,7 +215,7 @@ final class GuessedTagTest extends ForcedLedger {
         return name(prefix, text -> world.genesis.shardOf(KeyHash.of(Hashes.sha256(), text).slot()) == SURVIVOR);
     }
 
-    /** No search for lost claims goes back as far as the key. */
+    /** No search for lost reservations goes back as far as the key. */
     private void forceAllLater() {
         mend();
         world.shards.forEach(shard -> shard.loseAllBut(shard.entries()));
@@ -223,42 +223,42 @@ final class GuessedTagTest extends ForcedLedger {
     }
 
     /** A gateway of 0.5.0 took two steps while the cluster grew, and the result then has a row of its own. */
-    private TransactionId inTwoSteps(Order order) {
+    private TransactionId inTwoSteps(Operation operation) {
         node.takesTwoSteps = true;
-        TransactionId made = applied(tagged, order);
+        TransactionId made = applied(tagged, operation);
         node.takesTwoSteps = false;
         return made;
     }
 
-    private Order prepare(Kind kind) {
+    private Operation prepare(Kind kind) {
         world.await(gateway.createAccount(new AccountDefinition(cy, AccountKind.CUSTOMER, USD, FUNDS, 0)));
         return switch (kind) {
             case REFUND -> {
-                TransactionId paid = applied(key, new Order.Payment(cy, shop, 100, 0, USD, Metadata.NONE));
+                TransactionId paid = applied(key, new Operation.Payment(cy, shop, 100, 0, USD, Metadata.NONE));
                 world.await(gateway.notify(paid, Fact.SUCCEEDED));
-                yield new Order.Refund(paid, "", 10, Metadata.NONE);
+                yield new Operation.Refund(paid, "", 10, Metadata.NONE);
             }
-            case VOID -> new Order.Release(applied(key, new Order.Hold(cy, shop, 100, USD, 3600, Metadata.NONE)));
-            case REVERSAL -> new Order.Reversal(applied(key, deposit), Metadata.NONE);
+            case VOID -> new Operation.Release(applied(key, new Operation.Hold(cy, shop, 100, USD, 3600, Metadata.NONE)));
+            case REVERSAL -> new Operation.Reversal(applied(key, deposit), Metadata.NONE);
         };
     }
 
-    private void assertRefundedOnce(RuleVersion ofThePayment, boolean isInTheTail, boolean losesTheClaim) {
+    private void assertRefundedOnce(RuleVersion ofThePayment, boolean isInTheTail, boolean losesTheReservation) {
         open(ofThePayment);
-        Order refund = prepare(Kind.REFUND);
+        Operation refund = prepare(Kind.REFUND);
         world.follow(RuleVersion.V0_5);
         world.pass(SECOND);
         long committed = world.await(gateway.tick(LOSER));
         world.pass(SECOND);
         surviving = loser.entries();
-        int unclaimed = world.shards.get(SURVIVOR).entries();
+        int unreserved = world.shards.get(SURVIVOR).entries();
         String plain = plainKey("refund");
         TransactionId made = applied(plain, refund);
         Runnable forceTheRival = loser.keepRival();
         loser.loseAllBut(surviving);
-        if (losesTheClaim) world.shards.get(SURVIVOR).loseAllBut(unclaimed);
+        if (losesTheReservation) world.shards.get(SURVIVOR).loseAllBut(unreserved);
         mend();
-        if (!losesTheClaim) applied(plain, refund);
+        if (!losesTheReservation) applied(plain, refund);
         forceTheRival.run();
         upgrade();
         List<Janitor> janitors = new ArrayList<>(janitors());

@@ -22,7 +22,7 @@ import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Leg;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
@@ -37,7 +37,7 @@ import org.payledger.ledger.shard.state.RuleVersion;
 
 /**
  * Requests, moves, janitors and losses in a random order, none of which waits for another. So a loss may come at any point of a
- * move or of an earlier mending. Every order is judged, and no check allows for anything.
+ * move or of an earlier mending. Every force request is judged, and no check allows for anything.
  */
 final class JudgedStory extends LossStory {
     enum Kind {
@@ -49,7 +49,7 @@ final class JudgedStory extends LossStory {
         RESTLESS(4, 0),
         /** The same, after an older release has moved slots. A copy may be of that time. */
         UPGRADED(3, 0),
-        /** The same, after release 0.5.0 has obeyed an order, whose mending may have yet to end. */
+        /** The same, after release 0.5.0 has obeyed a force request, whose mending may have yet to end. */
         FORCED_BEFORE(3, 0);
 
         private final int founders;
@@ -77,7 +77,7 @@ final class JudgedStory extends LossStory {
     private final List<Recorded> holds = new ArrayList<>();
     private int losses;
 
-    /** @param tally hears what came of the first order after each loss */
+    /** @param tally hears what came of the first force request after each loss */
     JudgedStory(long seed, Kind kind, Consumer<String> tally) {
         super(new World(seed, new LedgerRules(seed, DAY, 30 * DAY, DAY, SECOND), kind.founders, kind.added));
         this.kind = kind;
@@ -167,7 +167,7 @@ final class JudgedStory extends LossStory {
         world.weather = Weather.CALM;
     }
 
-    /** What may also happen while an order is heard. */
+    /** What may also happen while a force request is heard. */
     private void step() {
         Peer peer = peer();
         switch (random.nextInt(20)) {
@@ -191,8 +191,8 @@ final class JudgedStory extends LossStory {
             }
             case 10, 11, 12 -> sendAgain(peer.gateway);
             default -> {
-                Order order = order();
-                send(peer.gateway, remember(order), order);
+                Operation operation = operation();
+                send(peer.gateway, remember(operation), operation);
             }
         }
         world.pass(random.nextLong(6000));
@@ -245,29 +245,29 @@ final class JudgedStory extends LossStory {
                 .forEach(shard -> assertThat(((Reply.Names) world.ask(shard, asked)).names()).isEmpty());
     }
 
-    /** Several debits, refunds, and any order from a node with an old map need spending rights away from home. */
-    private Order order() {
+    /** Several debits, refunds, and any operation from a node with an old map need spending rights away from home. */
+    private Operation operation() {
         String merchant = pick(BusyLedger.MERCHANTS);
         long amount = random.nextLong(4, 60);
         return switch (random.nextInt(10)) {
-            case 0, 1 -> new Order.Transfer(merchant, "funding:USD", amount, USD, label());
-            case 2, 3 -> new Order.Legs(List.of(new Leg(payer(), USD, -amount), new Leg(merchant, USD, -amount / 2),
+            case 0, 1 -> new Operation.Transfer(merchant, "funding:USD", amount, USD, label());
+            case 2, 3 -> new Operation.Legs(List.of(new Leg(payer(), USD, -amount), new Leg(merchant, USD, -amount / 2),
                     new Leg("funding:USD", USD, amount + amount / 2)), label());
-            case 4 -> payments.isEmpty() ? payment() : new Order.Refund(pick(payments).id(), "", 1, label());
+            case 4 -> payments.isEmpty() ? payment() : new Operation.Refund(pick(payments).id(), "", 1, label());
             // A clock that goes back during a stop puts every hold's age in doubt.
             case 5 -> mostClockError < SECOND / 4 ? holdOrCapture(merchant, amount) : payment();
             default -> payment();
         };
     }
 
-    private Order holdOrCapture(String merchant, long amount) {
+    private Operation holdOrCapture(String merchant, long amount) {
         return holds.isEmpty() || random.nextBoolean()
-                ? new Order.Hold(payer(), merchant, amount, USD, Order.Hold.MAX_SECONDS, label())
-                : new Order.Capture(holds.removeLast().id(), 4, 1, label());
+                ? new Operation.Hold(payer(), merchant, amount, USD, Operation.Hold.MAX_SECONDS, label())
+                : new Operation.Capture(holds.removeLast().id(), 4, 1, label());
     }
 
-    private Order payment() {
-        return new Order.Payment(payer(), pick(BusyLedger.MERCHANTS), random.nextLong(4, 60), 3, USD, label());
+    private Operation payment() {
+        return new Operation.Payment(payer(), pick(BusyLedger.MERCHANTS), random.nextLong(4, 60), 3, USD, label());
     }
 
     private String payer() {
@@ -278,17 +278,17 @@ final class JudgedStory extends LossStory {
     private void sendAgain(Gateway through) {
         if (sent.isEmpty()) return;
         int back = random.nextInt(Math.min(sent.size(), random.nextBoolean() ? 4 : 40));
-        Map.Entry<String, Order> first = List.copyOf(sent.entrySet()).get(sent.size() - 1 - back);
+        Map.Entry<String, Operation> first = List.copyOf(sent.entrySet()).get(sent.size() - 1 - back);
         send(through, first.getKey(), random.nextInt(3) == 0
                 ? otherBodies.computeIfAbsent(first.getKey(), _ -> payment())
                 : first.getValue());
     }
 
-    private void send(Gateway through, String key, Order order) {
-        through.submit(key, order).thenAccept(outcome -> {
+    private void send(Gateway through, String key, Operation operation) {
+        through.submit(key, operation).thenAccept(outcome -> {
             if (!(outcome instanceof Outcome.Applied<Recorded> applied)) return;
-            if (order instanceof Order.Payment) payments.add(applied.value());
-            if (order instanceof Order.Hold) holds.add(applied.value());
+            if (operation instanceof Operation.Payment) payments.add(applied.value());
+            if (operation instanceof Operation.Hold) holds.add(applied.value());
         });
     }
 
@@ -313,9 +313,9 @@ final class JudgedStory extends LossStory {
         startMove(gateway);
         List<Integer> passed = new ArrayList<>();
         int wanted = random.nextInt(1, 3);
-        for (int orders = 0; orders < 10 && passed.size() < wanted; orders++) {
-            Order order = order();
-            send(gateway, remember(order), order);
+        for (int operations = 0; operations < 10 && passed.size() < wanted; operations++) {
+            Operation operation = operation();
+            send(gateway, remember(operation), operation);
             world.scheduler.runUntil(() -> {
                 IntStream.range(0, shards).filter(shard -> world.shard(shard).takeMilestone()).forEach(passed::add);
                 return passed.size() >= wanted;
@@ -373,19 +373,19 @@ final class JudgedStory extends LossStory {
     /** Only the review may put a key off, and only one that has no result. */
     private void sendAgainDuringTheReview() {
         Set<Long> waiting = new TreeSet<>();
-        sent.forEach((key, order) -> Stream.concat(Stream.of(order), Stream.ofNullable(otherBodies.get(key)))
+        sent.forEach((key, operation) -> Stream.concat(Stream.of(operation), Stream.ofNullable(otherBodies.get(key)))
                 .forEach(body -> sendDuringTheReview(key, body, waiting)));
-        Order fresh = payment();
+        Operation fresh = payment();
         decided(remember(fresh), fresh);
     }
 
     /** @param waiting the prefixes of the keys that have been put off. A request about the lost transaction of one waits with it */
-    private void sendDuringTheReview(String key, Order order, Set<Long> waiting) {
+    private void sendDuringTheReview(String key, Operation operation, Set<Long> waiting) {
         try {
-            world.await(gateway.submit(key, order));
+            world.await(gateway.submit(key, operation));
         } catch (Unavailable putOff) {
             boolean follows = putOff.namesLostId()
-                    && waiting.contains(Objects.requireNonNull(order.subject()).keyPrefix());
+                    && waiting.contains(Objects.requireNonNull(operation.subject()).keyPrefix());
             if (follows || String.valueOf(putOff.getMessage()).contains("reviewing its old keys")) {
                 waiting.add(KeyHash.of(Hashes.sha256(), key).prefix());
                 assertThat(world.await(gateway.findByKey(key))).as(key).isEmpty();
@@ -393,7 +393,7 @@ final class JudgedStory extends LossStory {
             }
             assertThat(putOff).hasMessageContaining("cluster end-resending");
             assertThat(world.await(gateway.endResending())).isTrue();
-            sendDuringTheReview(key, order, waiting);
+            sendDuringTheReview(key, operation, waiting);
         }
     }
 

@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.shard.state.RuleVersion;
@@ -20,7 +20,7 @@ final class LateResendTest extends ForcedLedger {
         world.await(gateway.createAccount(bob));
         surviving = loser.entries();
         String first = name("first", text -> world.genesis.shardOf(KeyHash.of(Hashes.sha256(), text).slot()) == THIRD);
-        Order lost = new Order.Payment(bob.id(), shop, 10, 0, USD, Metadata.NONE);
+        Operation lost = new Operation.Payment(bob.id(), shop, 10, 0, USD, Metadata.NONE);
         applied(first, lost);
         loser.loseAllBut(surviving);
         world.pass(TimeUnit.HOURS.toMicros(25));
@@ -32,8 +32,8 @@ final class LateResendTest extends ForcedLedger {
         assertThat(balance(shop)).isEqualTo(10);
     }
 
-    private void assertExpired(String name, Order order) {
-        assertThat(world.await(gateway.submit(name, order))).isInstanceOfSatisfying(Outcome.Refused.class,
+    private void assertExpired(String name, Operation operation) {
+        assertThat(world.await(gateway.submit(name, operation))).isInstanceOfSatisfying(Outcome.Refused.class,
                 refused -> assertThat(refused.refusal().reason()).isEqualTo(Refusal.Reason.IDEMPOTENCY_KEY_EXPIRED));
     }
 }

@@ -22,7 +22,7 @@ import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.ShortRecords;
@@ -44,9 +44,9 @@ abstract class LossStory {
     final int shards;
     final SplittableRandom random;
     final List<Recorded> payments = new ArrayList<>();
-    final Map<String, Order> sent = new LinkedHashMap<>();
+    final Map<String, Operation> sent = new LinkedHashMap<>();
     /** What else was sent under some of those keys. */
-    final Map<String, Order> otherBodies = new TreeMap<>();
+    final Map<String, Operation> otherBodies = new TreeMap<>();
     World.Node node;
     Gateway gateway;
     List<Janitor> janitors;
@@ -122,8 +122,8 @@ abstract class LossStory {
     /** Once every request has been sent again, each payment and transfer is the result of a key of its own. */
     void checkKeys() {
         Set<Recorded> results = new HashSet<>();
-        sent.forEach((key, order) -> {
-            List<Recorded> made = Stream.concat(Stream.of(order), Stream.ofNullable(otherBodies.get(key)))
+        sent.forEach((key, operation) -> {
+            List<Recorded> made = Stream.concat(Stream.of(operation), Stream.ofNullable(otherBodies.get(key)))
                     .map(body -> decided(key, body)).filter(Outcome.Applied.class::isInstance)
                     .map(applied -> ((Outcome.Applied<Recorded>) applied).value()).toList();
             assertThat(made).as(key).hasSizeLessThan(2);
@@ -172,36 +172,36 @@ abstract class LossStory {
     }
 
     Outcome<Recorded> payOut(String id, long amount) {
-        return submit(new Order.Transfer(id, "funding:USD", amount, USD, label()));
+        return submit(new Operation.Transfer(id, "funding:USD", amount, USD, label()));
     }
 
     /** If the answer asks for the end of the resending, the operator ends it. The next answer must be final. */
-    Outcome<Recorded> decided(String key, Order order) {
+    Outcome<Recorded> decided(String key, Operation operation) {
         try {
-            return world.await(gateway.submit(key, order));
+            return world.await(gateway.submit(key, operation));
         } catch (Unavailable putOff) {
             assertThat(putOff).hasMessageContaining("cluster end-resending");
             assertThat(world.await(gateway.endResending())).isTrue();
-            Outcome<Recorded> outcome = world.await(gateway.submit(key, order));
+            Outcome<Recorded> outcome = world.await(gateway.submit(key, operation));
             assertThat(outcome).as("only a refusal is put off").isInstanceOf(Outcome.Refused.class);
             return outcome;
         }
     }
 
-    Outcome<Recorded> submit(Order order) {
-        return decided(remember(order), order);
+    Outcome<Recorded> submit(Operation operation) {
+        return decided(remember(operation), operation);
     }
 
-    String remember(Order order) {
+    String remember(Operation operation) {
         String tag = refunding
                 ? pick(List.of("", "{" + pick(BusyLedger.MERCHANTS) + "}", "{b" + sent.size() + "}"))
                 : "";
         String key = tag + "key-" + sent.size();
-        sent.put(key, order);
+        sent.put(key, operation);
         return key;
     }
 
-    /** Sets the next order apart from all others. */
+    /** Sets the next operation apart from all others. */
     Metadata label() {
         return new Metadata(List.of(new Metadata.Label("order", "" + sent.size())));
     }

@@ -23,10 +23,10 @@ import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.SlotMap;
-import org.payledger.ledger.shard.recovery.LostClaims;
+import org.payledger.ledger.shard.recovery.LostReservations;
 
 /** A reader has the first page of a listing when the ledger loses its latest transactions. */
 final class LostCursorsTest {
@@ -66,8 +66,8 @@ final class LostCursorsTest {
     @EnumSource
     void aCursorIsRefusedThoughWhatWasLostSumsToNothing(Listing listing) {
         List<Integer> backup = backUp();
-        submit(new Order.Payment("c0", "shop", 100, 0, USD, Metadata.NONE));
-        submit(new Order.Transfer("shop", "c0", 100, USD, Metadata.NONE));
+        submit(new Operation.Payment("c0", "shop", 100, 0, USD, Metadata.NONE));
+        submit(new Operation.Transfer("shop", "c0", 100, USD, Metadata.NONE));
         String cursor = page(listing, null).nextCursor();
         restore(backup);
         assertRefused(listing, cursor);
@@ -131,7 +131,7 @@ final class LostCursorsTest {
         payAll();
         String later = cursorOfReleaseBefore();
         restore(backup);
-        IntStream.range(0, 3).forEach(shard -> LostClaims.noteRestore(world.store(shard), time));
+        IntStream.range(0, 3).forEach(shard -> LostReservations.noteRestore(world.store(shard), time));
         assertRefused(Listing.BALANCES, later);
         assertThat(rest(Listing.BALANCES, earlier)).isEqualTo(rest);
     }
@@ -189,11 +189,11 @@ final class LostCursorsTest {
     }
 
     private void payAll() {
-        CUSTOMERS.forEach(id -> submit(new Order.Payment(id, "shop", 100, 0, USD, Metadata.NONE)));
+        CUSTOMERS.forEach(id -> submit(new Operation.Payment(id, "shop", 100, 0, USD, Metadata.NONE)));
     }
 
-    private void submit(Order order) {
-        assertThat(world.await(gateway.submit("key-" + keys++, order))).isInstanceOf(Outcome.Applied.class);
+    private void submit(Operation operation) {
+        assertThat(world.await(gateway.submit("key-" + keys++, operation))).isInstanceOf(Outcome.Applied.class);
     }
 
     private List<Integer> backUp() {

@@ -13,7 +13,7 @@ import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.ShardStatus;
 import org.payledger.ledger.model.SlotMap;
@@ -32,7 +32,7 @@ final class LostFirstMoveTest {
         world.adoptMove(0, SlotMap.SLOTS, 1);
         world.shards.getFirst().copy(surviving).takeOver();
         world.shards.getLast().copy(0).takeOver();
-        assertThat(world.order(new TreeMap<>(Map.of(0, surviving, 1, 0)))).isEmpty();
+        assertThat(world.requestForce(new TreeMap<>(Map.of(0, surviving, 1, 0)))).isEmpty();
         List<Janitor> janitors = List.of(new Janitor(ahead, 0), new Janitor(ahead, 1));
         for (int shard = 0; shard < janitors.size(); shard++)
             world.shards.get(shard).inform(janitors.get(shard));
@@ -53,7 +53,7 @@ final class LostFirstMoveTest {
 
     @Test
     void aTrialBalanceHasWhatTheNewShardRecorded() {
-        Order deposit = new Order.Transfer("funding:USD", "shop", 5, "USD", Metadata.NONE);
+        Operation deposit = new Operation.Transfer("funding:USD", "shop", 5, "USD", Metadata.NONE);
         assertThat(world.await(ahead.submit("deposit", deposit))).isInstanceOf(Outcome.Applied.class);
         var whole = world.await(ahead.trialBalance(null, null)).rows();
         assertThat(world.await(behind.trialBalance(null, null)).rows()).as("the trial balance by the old map")

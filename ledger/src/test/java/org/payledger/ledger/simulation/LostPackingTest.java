@@ -20,7 +20,7 @@ final class LostPackingTest extends ForcedLedger {
         payAndMakeDue(RuleVersion.LATEST);
         surviving = loser.entries();
         world.send(LOSER, new Command.PackUses());
-        copyClaims(beginMove());
+        copyReservations(beginMove());
         assertThat(hasRows(THIRD, Table.USE_FILTERS)).isTrue();
 
         loser.loseAllBut(surviving);
@@ -64,12 +64,12 @@ final class LostPackingTest extends ForcedLedger {
         return ((Reply.Moving) world.send(LOSER, new Command.BeginMove(slot(), slot() + 1, THIRD))).move();
     }
 
-    private void copyClaims(Move move) {
+    private void copyReservations(Move move) {
         byte[] all = ((Reply.More) world.ask(THIRD, new Query.NextToDiscard(move))).cursor();
         long attempt = ((Reply.Expected) world.send(THIRD, new Command.Expect(move, all))).attempt();
         byte[] cursor = {};
         do {
-            var page = (Reply.Parcels) world.ask(LOSER, new Query.Claims(move, cursor));
+            var page = (Reply.Parcels) world.ask(LOSER, new Query.Reservations(move, cursor));
             world.send(THIRD, new Command.Unpack(move, page.parcels(), new Consignment(attempt, 0, null)));
             cursor = page.cursor();
         } while (cursor.length > 0);

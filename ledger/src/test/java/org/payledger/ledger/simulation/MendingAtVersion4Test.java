@@ -9,10 +9,10 @@ import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.shard.state.RuleVersion;
 
-/** Release 0.4.0 obeyed the order, and this one mends the shard. */
+/** Release 0.4.0 obeyed the force request, and this one mends the shard. */
 final class MendingAtVersion4Test extends ForcedLedger {
     @Test
-    void aDeposedLeadersLaterClaimGivesWayToTheOneThatPaid() {
+    void aDeposedLeadersLaterReservationGivesWayToTheOneThatPaid() {
         open(RuleVersion.V0_4);
         TransactionId paid = applied(key, payment);
         loser.deposeAfter(surviving, SECOND, _ -> true);
@@ -41,7 +41,7 @@ final class MendingAtVersion4Test extends ForcedLedger {
         assertThat(balance(bob.id())).isEqualTo(50);
     }
 
-    /** Only a search with a password takes the claims of results that do not tell their tags. */
+    /** Only a search with a password takes the reservations of results that do not tell their tags. */
     @Test
     void aSearchThatBeganWithNoPasswordStartsAgain() {
         String tagged = "{" + account("basket", LOSER) + "}order";

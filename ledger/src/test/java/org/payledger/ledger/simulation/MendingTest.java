@@ -14,7 +14,7 @@ import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
@@ -29,7 +29,7 @@ import org.payledger.ledger.shard.state.RuleVersion;
 final class MendingTest extends ForcedLedger {
     @ParameterizedTest
     @EnumSource(names = {"V0_4", "V0_5", "V0_6"})
-    void aDeposedLeadersLastTickHidesNoClaim(RuleVersion version) {
+    void aDeposedLeadersLastTickHidesNoReservation(RuleVersion version) {
         open(version);
         TransactionId paid = applied(key, payment);
         loser.deposeAfter(surviving, SECOND, _ -> false);
@@ -77,7 +77,7 @@ final class MendingTest extends ForcedLedger {
     }
 
     @Test
-    void aDeposedLeadersLaterClaimGivesWayToTheOneThatPaid() {
+    void aDeposedLeadersLaterReservationGivesWayToTheOneThatPaid() {
         open(RuleVersion.LATEST);
         TransactionId paid = applied(key, payment);
         loser.deposeAfter(surviving, SECOND, _ -> true);
@@ -90,7 +90,7 @@ final class MendingTest extends ForcedLedger {
 
     @ParameterizedTest
     @EnumSource(names = {"V0_4", "V0_5", "V0_6"})
-    void slotsThatADeposedLeaderHandedOverLeaveWithTheClaimsThatTheOthersMade(RuleVersion version) {
+    void slotsThatADeposedLeaderHandedOverLeaveWithTheReservationsThatTheOthersMade(RuleVersion version) {
         open(version);
         Move move = ((Reply.Moving) world.send(LOSER, new Command.BeginMove(slot(), slot() + 1, THIRD))).move();
         surviving = loser.entries();
@@ -115,11 +115,11 @@ final class MendingTest extends ForcedLedger {
     @Test
     void aRefusalThatSurvivesIsReplayed() {
         open(RuleVersion.LATEST);
-        Order tooMuch = new Order.Payment(ann, shop, FUNDS + 1, 0, USD, Metadata.NONE);
+        Operation tooMuch = new Operation.Payment(ann, shop, FUNDS + 1, 0, USD, Metadata.NONE);
         Refusal refusal = ((Outcome.Refused<Recorded>) world.await(gateway.submit(key, tooMuch))).refusal();
         loser.loseAllBut(surviving);
         mend();
-        applied(key("top-up"), new Order.Transfer("funding:USD", ann, 1, USD, Metadata.NONE));
+        applied(key("top-up"), new Operation.Transfer("funding:USD", ann, 1, USD, Metadata.NONE));
         assertThat(world.await(gateway.submit(key, tooMuch))).isEqualTo(new Outcome.Refused<>(refusal, true));
     }
 
@@ -128,12 +128,12 @@ final class MendingTest extends ForcedLedger {
     void aRefundThatNamedALostIdIsReplayed(RuleVersion version) {
         open(version);
         TransactionId lost = payAgainAfterARestore();
-        Order refund = new Order.Refund(lost, "", 10, Metadata.NONE);
+        Operation refund = new Operation.Refund(lost, "", 10, Metadata.NONE);
         TransactionId refunded = applied(key("refund"), refund);
         loser.loseAllBut(surviving);
         mend();
         assertThat(applied(key("refund"), refund)).isEqualTo(refunded);
-        assertThat(world.await(gateway.submit(key("refund"), new Order.Refund(lost, "", 11, Metadata.NONE))))
+        assertThat(world.await(gateway.submit(key("refund"), new Operation.Refund(lost, "", 11, Metadata.NONE))))
                 .isEqualTo(new Outcome.Refused<>(Refusal.of(Refusal.Reason.IDEMPOTENCY_KEY_REUSED), false));
     }
 
@@ -143,7 +143,7 @@ final class MendingTest extends ForcedLedger {
         open(RuleVersion.LATEST);
         int unpaid = world.shards.get(SURVIVOR).entries();
         TransactionId lost = payAgainAfterARestore();
-        Order refund = new Order.Refund(lost, "", amount, Metadata.NONE);
+        Operation refund = new Operation.Refund(lost, "", amount, Metadata.NONE);
         Outcome<Recorded> first = world.await(gateway.submit(key("refund"), refund));
         loser.loseAllBut(surviving);
         mend();
@@ -200,7 +200,7 @@ final class MendingTest extends ForcedLedger {
         open(RuleVersion.LATEST);
         var borrower = new AccountDefinition(account("bob", LOSER), AccountKind.CUSTOMER, USD, 50, 20);
         world.await(gateway.createAccount(borrower));
-        applied(key, new Order.Transfer(ann, borrower.id(), 7, USD, Metadata.NONE));
+        applied(key, new Operation.Transfer(ann, borrower.id(), 7, USD, Metadata.NONE));
         loser.loseAllBut(surviving);
         mend();
         assertThat(world.await(gateway.createAccount(borrower))).isEqualTo(new Outcome.Applied<>(borrower, false));
@@ -220,7 +220,7 @@ final class MendingTest extends ForcedLedger {
         move(SlotMap.slotOf(kept.id()), THIRD);
         move(SlotMap.slotOf(borrower.id()), THIRD);
         world.await(world.newGateway().submit("{" + ann + "}spent",
-                new Order.Transfer(borrower.id(), ann, 60, USD, Metadata.NONE)));
+                new Operation.Transfer(borrower.id(), ann, 60, USD, Metadata.NONE)));
         // With no committed time known, the opening that survives is looked for too.
         loser.loseAllBut(surviving);
         mendWithNoCommittedTime(1);
@@ -238,10 +238,10 @@ final class MendingTest extends ForcedLedger {
     void anAccountCanBeOpenedOnceMoreIfItsSecondOpeningIsLost(boolean isLost) {
         open(RuleVersion.V0_5);
         world.await(gateway.createAccount(bob));
-        applied(key, new Order.Transfer(ann, bob.id(), 7, USD, Metadata.NONE));
+        applied(key, new Operation.Transfer(ann, bob.id(), 7, USD, Metadata.NONE));
         loser.loseAllBut(surviving);
         mend();
-        applied(key("gift"), new Order.Transfer("funding:USD", bob.id(), 1, USD, Metadata.NONE));
+        applied(key("gift"), new Operation.Transfer("funding:USD", bob.id(), 1, USD, Metadata.NONE));
         int known = loser.entries();
         world.await(gateway.createAccount(bob));
         surviving = isLost ? known : loser.entries();
@@ -260,7 +260,7 @@ final class MendingTest extends ForcedLedger {
         world.await(gateway.createAccount(bob));
         move(SlotMap.slotOf(bob.id()), THIRD);
         world.await(world.newGateway().submit("{" + ann + "}gift",
-                new Order.Transfer(ann, bob.id(), 7, USD, Metadata.NONE)));
+                new Operation.Transfer(ann, bob.id(), 7, USD, Metadata.NONE)));
         mend();
         int unmended = world.shards.get(THIRD).entries();
         assertDeclined(loser.copy(surviving), "lacks the handover");
@@ -283,7 +283,7 @@ final class MendingTest extends ForcedLedger {
     @Test
     void aKeyThatHadAnotherTagIsReplayedThoughItsSlotMovesAfterTheMending() {
         String tag = account("basket", LOSER);
-        TransactionId paid = loseAClaimOfTheFirstReleases(tag);
+        TransactionId paid = loseAReservationOfTheFirstReleases(tag);
         mend();
         move(SlotMap.slotOf(tag), THIRD);
         world.restart(THIRD);
@@ -296,7 +296,7 @@ final class MendingTest extends ForcedLedger {
     }
 
     @Test
-    void aKeyThatHadAnotherTagIsReplayedThoughADeposedLeaderClaimedItAgain() {
+    void aKeyThatHadAnotherTagIsReplayedThoughADeposedLeaderReservedItAgain() {
         String tag = account("basket", LOSER);
         open(RuleVersion.V0_2);
         TransactionId paid = applied("{" + tag + "}order", payment);
@@ -313,7 +313,7 @@ final class MendingTest extends ForcedLedger {
         applied(key, payment);
         loser.loseAllBut(surviving);
         endDoubtOnly();
-        Order payout = new Order.Transfer(shop, "funding:USD", 100, USD, Metadata.NONE);
+        Operation payout = new Operation.Transfer(shop, "funding:USD", 100, USD, Metadata.NONE);
         assertUnavailable(gateway.submit(key("payout"), payout));
         assertUnavailable(gateway.submit("{" + ann + "}payout", payout));
         mend();
@@ -370,12 +370,12 @@ final class MendingTest extends ForcedLedger {
     }
 
     private void payUnderATagOfTheFirstReleases(String tag) {
-        TransactionId paid = loseAClaimOfTheFirstReleases(tag);
+        TransactionId paid = loseAReservationOfTheFirstReleases(tag);
         mend();
         assertThat(applied("{" + tag + "}order", payment).position()).isEqualTo(paid.position());
     }
 
-    private TransactionId loseAClaimOfTheFirstReleases(String tag) {
+    private TransactionId loseAReservationOfTheFirstReleases(String tag) {
         open(RuleVersion.V0_2);
         TransactionId paid = applied("{" + tag + "}order", payment);
         world.follow(RuleVersion.LATEST);

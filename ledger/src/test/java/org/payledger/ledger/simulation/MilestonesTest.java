@@ -20,12 +20,12 @@ import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Leg;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Register;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.TransactionId;
-import org.payledger.ledger.protocol.Claim;
+import org.payledger.ledger.protocol.KeyReservation;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Consignment;
 import org.payledger.ledger.protocol.Doubt;
@@ -39,7 +39,7 @@ import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.state.RuleVersion;
 
-/** Rare orders of events around a judged order, which the random stories need many seeds for, or are too small for. */
+/** Rare force requests of events around a judged force request, which the random stories need many seeds for, or are too small for. */
 final class MilestonesTest extends ForcedLedger {
     private final SimulatedShard survivor = world.shards.get(SURVIVOR);
     private final SimulatedShard third = world.shards.get(THIRD);
@@ -52,13 +52,13 @@ final class MilestonesTest extends ForcedLedger {
         world.await(gateway.tick(THIRD));
         int unmoved = third.entries();
         move(slot(), THIRD);
-        assertThat(world.order(Map.of(SURVIVOR, unpaid, THIRD, unmoved))).isEmpty();
+        assertThat(world.requestForce(Map.of(SURVIVOR, unpaid, THIRD, unmoved))).isEmpty();
         mend();
         assertThat(balance(shop)).isEqualTo(100);
         assertThat(applied(key, payment)).isEqualTo(paid);
     }
 
-    /** Release 0.3.0 noted no handover, and the slot's first owner never had the claim. */
+    /** Release 0.3.0 noted no handover, and the slot's first owner never had the reservation. */
     @Test
     void aCommittedTailIsKeptThoughItsKeysSlotIsInAnUnfinishedMoveOfTheFirstReleases() {
         open(RuleVersion.V0_3);
@@ -69,27 +69,27 @@ final class MilestonesTest extends ForcedLedger {
         Move move = ((Reply.Moving) world.send(THIRD, new Command.BeginMove(slot, slot + 1, LOSER))).move();
         world.send(THIRD, new Command.Pack(move, new byte[0]));
         upgrade();
-        assertThat(world.order(Map.of(SURVIVOR, unpaid))).isEmpty();
+        assertThat(world.requestForce(Map.of(SURVIVOR, unpaid))).isEmpty();
         mend();
         assertThat(balance(shop)).isEqualTo(100);
     }
 
-    /** No mending brings back the claim of a refusal from before cluster version 5, so its key may pay elsewhere. */
+    /** No mending brings back the reservation of a refusal from before cluster version 5, so its key may pay elsewhere. */
     @ParameterizedTest
     @CsvSource({"false," + SURVIVOR, "true," + SURVIVOR, "true," + THIRD})
-    void anOldRefusalThatHasLostItsClaimCutsNoCommittedTail(boolean isKeyUsedAgain, int forced) {
+    void anOldRefusalThatHasLostItsReservationCutsNoCommittedTail(boolean isKeyUsedAgain, int forced) {
         open(RuleVersion.V0_4);
         String kiosk = account("kiosk", THIRD);
         world.await(gateway.createAccount(new AccountDefinition(kiosk, AccountKind.CUSTOMER, USD, FUNDS, 0)));
         int known = world.shards.get(forced).entries();
-        Order overdraft = new Order.Transfer(ann, "funding:USD", FUNDS + 1, USD, Metadata.NONE);
+        Operation overdraft = new Operation.Transfer(ann, "funding:USD", FUNDS + 1, USD, Metadata.NONE);
         assertThat(world.await(gateway.submit(key, overdraft))).isInstanceOf(Outcome.Refused.class);
         applied("{" + ann + "}order", payment);
         upgrade();
         loser.loseAllBut(surviving);
         mend();
-        applied(isKeyUsedAgain ? key : key("other"), new Order.Payment(kiosk, shop, 7, 0, USD, Metadata.NONE));
-        assertThat(world.order(Map.of(forced, known))).isEmpty();
+        applied(isKeyUsedAgain ? key : key("other"), new Operation.Payment(kiosk, shop, 7, 0, USD, Metadata.NONE));
+        assertThat(world.requestForce(Map.of(forced, known))).isEmpty();
         mend();
         assertThat(balance(shop)).isEqualTo(107);
     }
@@ -102,7 +102,7 @@ final class MilestonesTest extends ForcedLedger {
         move(move.from(), THIRD);
         loser.goBackTo(surviving);
         world.send(LOSER, new Command.Pack(move, new byte[0]));
-        assertThat(world.order(Map.of(LOSER, surviving)).orElse("obeyed")).contains("lacks the handover");
+        assertThat(world.requestForce(Map.of(LOSER, surviving)).orElse("obeyed")).contains("lacks the handover");
     }
 
     @Test
@@ -110,26 +110,26 @@ final class MilestonesTest extends ForcedLedger {
         open(RuleVersion.LATEST);
         move(SlotMap.slotOf(shop), THIRD);
         loser.goBackTo(surviving);
-        assertThat(world.order(Map.of(THIRD, third.entries())).orElse("obeyed")).contains("shard 0 runs without");
+        assertThat(world.requestForce(Map.of(THIRD, third.entries())).orElse("obeyed")).contains("shard 0 runs without");
     }
 
     @Test
     void shardsThatAreForcedTogetherRememberEachOthersForcedQuorums() {
         open(RuleVersion.LATEST);
         SimulatedShard.Copy rival = loser.copy(surviving);
-        assertThat(world.order(Map.of(LOSER, surviving, SURVIVOR, survivor.entries()))).isEmpty();
+        assertThat(world.requestForce(Map.of(LOSER, surviving, SURVIVOR, survivor.entries()))).isEmpty();
         assertDeclined(rival, "lacks an earlier forced quorum");
     }
 
-    /** The target has copied a claim that the source then loses, and that is later than the one which paid. */
+    /** The target has copied a reservation that the source then loses, and that is later than the one which paid. */
     @Test
-    void aTargetDiscardsTheClaimsThatItCopiedBeforeItsSourceWasForced() {
+    void aTargetDiscardsTheReservationsThatItCopiedBeforeItsSourceWasForced() {
         open(RuleVersion.LATEST);
         applied(key("first"), deposit);
         Move move = beginMove(slot());
         applied(key, deposit);
-        Parcel later = new Parcel.OfClaim(KeyHash.of(Hashes.sha256(), key),
-                new Claim(Fingerprints.of(Hashes.sha256(), deposit), LOSER, loser.date() + 1));
+        Parcel later = new Parcel.OfReservation(KeyHash.of(Hashes.sha256(), key),
+                new KeyReservation(Fingerprints.of(Hashes.sha256(), deposit), LOSER, loser.date() + 1));
         world.send(THIRD, new Command.Unpack(move, List.of(later), new Consignment(expect(move), 0, null)));
         loser.loseAllBut(loser.entries());
         mend();
@@ -140,14 +140,14 @@ final class MilestonesTest extends ForcedLedger {
 
     /** A deposed leader hands the key's slot over, while its successor goes on serving it. */
     @Test
-    void aForcedSourceSendsNoSlotsUntilItHasSearchedForTheirClaims() {
+    void aForcedSourceSendsNoSlotsUntilItHasSearchedForTheirReservations() {
         open(RuleVersion.LATEST);
         Move move = beginMove(slot());
         SimulatedShard.Copy deposed = loser.copy(surviving);
         deposed.logAlone(List.of(Frames.of(new Command.Pack(move, new byte[0]))), loser.date());
         TransactionId paid = applied(key, payment);
         deposed.takeOver();
-        assertThat(world.order(Map.of(LOSER, surviving))).isEmpty();
+        assertThat(world.requestForce(Map.of(LOSER, surviving))).isEmpty();
         PausingPort port = new PausingPort(world);
         port.neverHear(SURVIVOR);
         Janitor stalled = new Janitor(new Gateway(port, world.rules, world::map), LOSER);
@@ -170,7 +170,7 @@ final class MilestonesTest extends ForcedLedger {
                 .isEqualTo(Reply.OUTDATED);
     }
 
-    /** An older release lost the wider move when only its claims had been copied. */
+    /** An older release lost the wider move when only its reservations had been copied. */
     @Test
     void theHomesOfANamedHandoverAreNoEvidenceOfAnAbandonedMove() {
         open(RuleVersion.V0_5);
@@ -180,7 +180,7 @@ final class MilestonesTest extends ForcedLedger {
         Move move = beginMove(slot);
         var page = (Reply.Parcels) world.send(LOSER, new Command.Pack(move, new byte[0]));
         world.send(THIRD, new Command.Unpack(move, page.parcels(), new Consignment(expect(move), 0, page.handover())));
-        assertThat(world.order(Map.of(LOSER, loser.entries()))).isEmpty();
+        assertThat(world.requestForce(Map.of(LOSER, loser.entries()))).isEmpty();
         mend();
         applied(key, payment);
         assertThat(balance(shop)).isEqualTo(100);
@@ -191,13 +191,13 @@ final class MilestonesTest extends ForcedLedger {
     void anOldDeposedLeaderWithOnlyAPartOfAnAccountDoesNotActAsItsHome() {
         open(RuleVersion.V0_3);
         world.await(gateway.createAccount(bob));
-        Order both = new Order.Legs(List.of(new Leg(ann, USD, -9), new Leg(bob.id(), USD, -1), new Leg(shop, USD, 10)),
+        Operation both = new Operation.Legs(List.of(new Leg(ann, USD, -9), new Leg(bob.id(), USD, -1), new Leg(shop, USD, 10)),
                 Metadata.NONE);
         applied("{" + ann + "}both", both);
         Command ask = loser.commands().filter(Command.Ask.class::isInstance).findFirst().orElseThrow();
         loser.goBackTo(surviving);
         world.send(LOSER, new Command.Execute(KeyHash.of(Hashes.sha256(), key), loser.date(),
-                new Order.Transfer(bob.id(), shop, 1, USD, Metadata.NONE), List.of(),
+                new Operation.Transfer(bob.id(), shop, 1, USD, Metadata.NONE), List.of(),
                 List.of(new Evidence.Opening(bob.id(), LOSER, bob.kind(), USD, 1, 1))));
         assertThat(world.send(LOSER, ask)).isEqualTo(Reply.LATER);
         assertThat(world.send(LOSER, new Command.Join(bob.id(), THIRD))).isEqualTo(Reply.LATER);
@@ -223,28 +223,28 @@ final class MilestonesTest extends ForcedLedger {
         loser.loseAllBut(surviving);
         world.send(SURVIVOR, new Command.NoteForcings(lost));
         mend();
-        assertThat(world.order(Map.of(LOSER, loser.entries()))).isEmpty();
+        assertThat(world.requestForce(Map.of(LOSER, loser.entries()))).isEmpty();
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aDeposedLeaderPaysNoClaimOfItsSuccessor(boolean claimsTheKeyToo) {
+    void aDeposedLeaderPaysNoReservationOfItsSuccessor(boolean reservesTheKeyToo) {
         open(RuleVersion.LATEST);
         applied(key, deposit);
         SimulatedShard.Copy deposed = loser.copy(loser.entries());
         String tagged = "{" + shop + "}order";
         node.takesTwoSteps = true;
         applied(tagged, deposit);
-        deposed.logAlone(loser.framesOf(deposed.committed, 2).skip(claimsTheKeyToo ? 0 : 1).toList(), loser.date());
+        deposed.logAlone(loser.framesOf(deposed.committed, 2).skip(reservesTheKeyToo ? 0 : 1).toList(), loser.date());
         deposed.takeOver();
-        assertThat(world.order(Map.of(LOSER, deposed.committed))).isEmpty();
+        assertThat(world.requestForce(Map.of(LOSER, deposed.committed))).isEmpty();
         mend();
         applied(tagged, deposit);
         assertThat(balance(shop)).isEqualTo(10);
     }
 
     @Test
-    void aDeposedLeaderPaysNoClaimOfItsSuccessorInTheEntryThatHandsTheKeyOver() {
+    void aDeposedLeaderPaysNoReservationOfItsSuccessorInTheEntryThatHandsTheKeyOver() {
         open(RuleVersion.LATEST);
         applied(key, deposit);
         String tag = account("basket", LOSER);
@@ -255,17 +255,17 @@ final class MilestonesTest extends ForcedLedger {
         deposed.logAlone(List.of(loser.framesOf(surviving, 2).toList().getLast(),
                 Frames.of(new Command.Pack(move, new byte[0]))), loser.date());
         deposed.takeOver();
-        assertThat(world.order(Map.of(LOSER, surviving))).isEmpty();
+        assertThat(world.requestForce(Map.of(LOSER, surviving))).isEmpty();
         mend();
         mend();
         applied("{" + tag + "}order", deposit);
         assertThat(balance(shop)).isEqualTo(10);
     }
 
-    /** Its successor let the claim lapse. The key's shard is forced too, and has lost the renewal. */
+    /** Its successor let the reservation lapse. The key's shard is forced too, and has lost the renewal. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
-    void aDeposedLeaderDoesNotPayBothAClaimAndItsRenewal(int framesPerEntry) {
+    void aDeposedLeaderDoesNotPayBothAReservationAndItsRenewal(int framesPerEntry) {
         open(RuleVersion.LATEST);
         applied(key("first"), payment);
         SimulatedShard.Copy deposed = survivor.copy(survivor.entries());
@@ -281,7 +281,7 @@ final class MilestonesTest extends ForcedLedger {
                 .forEach(frames -> deposed.logAlone(frames, date));
         deposed.takeOver();
         loser.goBackTo(unrenewed);
-        assertThat(world.order(Map.of(LOSER, surviving, SURVIVOR, deposed.committed))).isEmpty();
+        assertThat(world.requestForce(Map.of(LOSER, surviving, SURVIVOR, deposed.committed))).isEmpty();
         mend();
         applied(key, payment);
         assertThat(balance(ann)).isEqualTo(FUNDS - 200);
@@ -297,7 +297,7 @@ final class MilestonesTest extends ForcedLedger {
         int unpaid = survivor.entries();
         openAndPayBob();
         deposed.takeOver();
-        assertThat(world.order(isPaidInATail ? Map.of(LOSER, surviving, SURVIVOR, unpaid) : Map.of(LOSER, surviving)))
+        assertThat(world.requestForce(isPaidInATail ? Map.of(LOSER, surviving, SURVIVOR, unpaid) : Map.of(LOSER, surviving)))
                 .isEmpty();
         mend();
         assertThat(world.await(gateway.createAccount(bob))).isEqualTo(new Outcome.Applied<>(bob, false));
@@ -317,7 +317,7 @@ final class MilestonesTest extends ForcedLedger {
         int unopened = loser.entries();
         world.await(gateway.createAccount(new AccountDefinition(bob.id(), AccountKind.CUSTOMER, "EUR", 1000, 0)));
         deposed.takeOver();
-        assertThat(world.order(isOpenedInATail ? Map.of(LOSER, unopened, SURVIVOR, unpaid) : Map.of(SURVIVOR, unpaid)))
+        assertThat(world.requestForce(isOpenedInATail ? Map.of(LOSER, unopened, SURVIVOR, unpaid) : Map.of(SURVIVOR, unpaid)))
                 .isEmpty();
         mend();
         assertThat(balance(bob.id())).isEqualTo(1000);
@@ -325,15 +325,15 @@ final class MilestonesTest extends ForcedLedger {
 
     private void openAndPayBob() {
         world.await(gateway.createAccount(bob));
-        applied("{" + ann + "}gift", new Order.Transfer(ann, bob.id(), 7, USD, Metadata.NONE));
+        applied("{" + ann + "}gift", new Operation.Transfer(ann, bob.id(), 7, USD, Metadata.NONE));
     }
 
     @Test
     void anArrivalOfAnOlderReleaseMustBeKnownToBeCommitted() {
         open(RuleVersion.V0_5);
         move(SlotMap.slotOf(ann), LOSER);
-        assertThat(world.order(Map.of(LOSER, surviving)).orElse("obeyed")).contains("its last move");
-        assertThat(world.order(Map.of(LOSER, loser.entries()))).isEmpty();
+        assertThat(world.requestForce(Map.of(LOSER, surviving)).orElse("obeyed")).contains("its last move");
+        assertThat(world.requestForce(Map.of(LOSER, loser.entries()))).isEmpty();
     }
 
     @Test
@@ -344,7 +344,7 @@ final class MilestonesTest extends ForcedLedger {
         SimulatedShard.Copy returning = third.copy(third.entries());
         loser.goBackTo(surviving);
         third.goBackTo(unmoved);
-        assertThat(world.order(Map.of(LOSER, surviving, THIRD, unmoved))).isEmpty();
+        assertThat(world.requestForce(Map.of(LOSER, surviving, THIRD, unmoved))).isEmpty();
         third.returnUnforced(returning);
         mend();
         assertUnavailable(gateway.submit(key, deposit));
@@ -357,12 +357,12 @@ final class MilestonesTest extends ForcedLedger {
     void aRivalOfAnOlderReleasesSurvivorPaysNoKeyTwice(boolean isSearchedAfterTheUpgrade) {
         open(RuleVersion.V0_5);
         String foreignKey = "{" + ann + "}order";
-        int unclaimed = survivor.entries();
+        int unreserved = survivor.entries();
         applied(foreignKey, deposit);
         SimulatedShard.Copy rival = loser.copy(loser.entries());
         loser.loseAllBut(surviving);
         if (isSearchedAfterTheUpgrade) upgrade();
-        survivor.loseAllBut(unclaimed);
+        survivor.loseAllBut(unreserved);
         tend(List.of(janitors().get(SURVIVOR)));
         upgrade();
         if (isSearchedAfterTheUpgrade) {
@@ -382,7 +382,7 @@ final class MilestonesTest extends ForcedLedger {
         open(RuleVersion.V0_5);
         world.await(gateway.createAccount(bob));
         move(SlotMap.slotOf(bob.id()), THIRD);
-        applied("{" + ann + "}gift", new Order.Transfer(ann, bob.id(), 7, USD, Metadata.NONE));
+        applied("{" + ann + "}gift", new Operation.Transfer(ann, bob.id(), 7, USD, Metadata.NONE));
         mend();
         loser.loseAllBut(surviving);
         if (isMendedAfterTheUpgrade) upgrade();
@@ -405,8 +405,8 @@ final class MilestonesTest extends ForcedLedger {
         loser.loseAllBut(surviving);
         Doubt doubt = Objects.requireNonNull(((Reply.Doubting) world.ask(LOSER, new Query.Doubts())).doubt());
         world.send(LOSER, new Command.ResumeMove(lost, Reply.MoveHistory.Stage.RECEIVED),
-                new Command.Reclaim(doubt, List.of(), true), new Command.EndMove(lost), Mended.set(Register.UNSET, 1));
-        applied(key, new Order.Transfer("funding:USD", bob.id(), 50, USD, Metadata.NONE));
+                new Command.RebuildReservations(doubt, List.of(), true), new Command.EndMove(lost), Mended.set(Register.UNSET, 1));
+        applied(key, new Operation.Transfer("funding:USD", bob.id(), 50, USD, Metadata.NONE));
         mend();
         third.loseAllBut(third.entries());
         mend();
@@ -426,11 +426,11 @@ final class MilestonesTest extends ForcedLedger {
         assertThat(balance(shop)).isEqualTo(100);
     }
 
-    /** Their old claims fill several pages. */
+    /** Their old reservations fill several pages. */
     @Test
     void slotsThatComeBackKeepEveryKey() {
         open(RuleVersion.LATEST);
-        Order topUp = new Order.Transfer("funding:USD", ann, 1, USD, Metadata.NONE);
+        Operation topUp = new Operation.Transfer("funding:USD", ann, 1, USD, Metadata.NONE);
         List<String> keys = IntStream.range(0, 2500).mapToObj(i -> "{" + shop + "}" + i).toList();
         keys.forEach(each -> applied(each, topUp));
         move(SlotMap.slotOf(shop), THIRD);

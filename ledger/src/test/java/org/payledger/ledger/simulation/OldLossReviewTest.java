@@ -12,7 +12,7 @@ import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.SlotMap;
@@ -20,28 +20,28 @@ import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.shard.state.RuleVersion;
 
-/** An older release has obeyed orders that this one declines, and has ended their mending before the upgrade. */
+/** An older release has obeyed force requests that this one declines, and has ended their mending before the upgrade. */
 final class OldLossReviewTest extends ForcedLedger {
-    private final Order otherBody = new Order.Transfer("funding:USD", shop, 7, USD, Metadata.NONE);
+    private final Operation otherBody = new Operation.Transfer("funding:USD", shop, 7, USD, Metadata.NONE);
 
     @Test
-    void aKeyFindsItsPaymentThoughALostClaimHadReturnedWithItsSlot() {
-        TransactionId paid = bringBackALostClaimOf(deposit);
+    void aKeyFindsItsPaymentThoughALostReservationHadReturnedWithItsSlot() {
+        TransactionId paid = bringBackALostReservationOf(deposit);
         assertThat(world.await(gateway.findByKey(key))).isPresent();
         assertThat(applied(key, deposit)).isEqualTo(paid);
     }
 
     @Test
-    void aLostClaimOfAnotherBodyDoesNotPayBesideTheKeysPayment() {
-        TransactionId paid = bringBackALostClaimOf(otherBody);
+    void aLostReservationOfAnotherBodyDoesNotPayBesideTheKeysPayment() {
+        TransactionId paid = bringBackALostReservationOf(otherBody);
         assertRefused(world.await(gateway.submit(key, otherBody)), Refusal.Reason.IDEMPOTENCY_KEY_REUSED);
         assertThat(applied(key, deposit)).isEqualTo(paid);
         assertThat(balance(shop)).isEqualTo(10);
     }
 
     @Test
-    void untilTheReviewHasEndedOnlyAKeyWithSuchAClaimWaits() {
-        TransactionId paid = upgradeWithALostClaimOf(otherBody);
+    void untilTheReviewHasEndedOnlyAKeyWithSuchAReservationWaits() {
+        TransactionId paid = upgradeWithALostReservationOf(otherBody);
         assertUnavailable(gateway.submit(key, otherBody));
         assertThat(balance(shop)).isEqualTo(10);
         applied(key("first"), deposit);
@@ -52,14 +52,14 @@ final class OldLossReviewTest extends ForcedLedger {
         assertThat(balance(shop)).isEqualTo(15);
     }
 
-    /** The test takes the claim away, as a mending before 0.5.0 could have missed it. */
+    /** The test takes the reservation away, as a mending before 0.5.0 could have missed it. */
     @Test
-    void aKeyThatIsLeftWithNoClaimPaysOnceMoreBeforeTheReviewWhichListsIt() {
+    void aKeyThatIsLeftWithNoReservationPaysOnceMoreBeforeTheReviewWhichListsIt() {
         open(RuleVersion.V0_5);
         String tagged = "{" + ann + "}order";
-        int unclaimed = world.shards.get(SURVIVOR).entries();
+        int unreserved = world.shards.get(SURVIVOR).entries();
         applied(tagged, deposit);
-        world.shards.get(SURVIVOR).goBackTo(unclaimed);
+        world.shards.get(SURVIVOR).goBackTo(unreserved);
         loser.loseAllBut(loser.entries());
         mend();
         upgrade();
@@ -72,8 +72,8 @@ final class OldLossReviewTest extends ForcedLedger {
     }
 
     @Test
-    void aLostClaimDoesNotPayAfterItsSlotHasGoneOnToThePaymentsShard() {
-        TransactionId paid = bringBackALostClaimOf(deposit);
+    void aLostReservationDoesNotPayAfterItsSlotHasGoneOnToThePaymentsShard() {
+        TransactionId paid = bringBackALostReservationOf(deposit);
         move(slot(), LOSER);
         assertThat(applied(key, deposit)).isEqualTo(paid);
     }
@@ -118,12 +118,12 @@ final class OldLossReviewTest extends ForcedLedger {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void anOpeningBalanceThatARivalBroughtBackIsNotPaidAgain(boolean movesBetweenTheOrders) {
+    void anOpeningBalanceThatARivalBroughtBackIsNotPaidAgain(boolean movesBetweenTheForceRequests) {
         open(RuleVersion.V0_5);
         world.await(gateway.createAccount(bob));
-        if (!movesBetweenTheOrders) move(SlotMap.slotOf(bob.id()), THIRD);
+        if (!movesBetweenTheForceRequests) move(SlotMap.slotOf(bob.id()), THIRD);
         Runnable forceTheRival = loseAndMend();
-        if (movesBetweenTheOrders) move(SlotMap.slotOf(bob.id()), THIRD);
+        if (movesBetweenTheForceRequests) move(SlotMap.slotOf(bob.id()), THIRD);
         finishAndUpgrade(forceTheRival);
 
         var richer = new AccountDefinition(bob.id(), bob.kind(), USD, bob.openingBalance() + 1, 0);
@@ -147,8 +147,8 @@ final class OldLossReviewTest extends ForcedLedger {
         });
     }
 
-    /** A deposed leader pays the key. Its successor's claim goes to two more shards, and the first of those alone keeps it. */
-    private TransactionId upgradeWithALostClaimOf(Order lostBody) {
+    /** A deposed leader pays the key. Its successor's reservation goes to two more shards, and the first of those alone keeps it. */
+    private TransactionId upgradeWithALostReservationOf(Operation lostBody) {
         open(RuleVersion.V0_5);
         applied(key("first"), deposit);
         surviving = loser.entries();
@@ -171,8 +171,8 @@ final class OldLossReviewTest extends ForcedLedger {
         return paid;
     }
 
-    private TransactionId bringBackALostClaimOf(Order lostBody) {
-        TransactionId paid = upgradeWithALostClaimOf(lostBody);
+    private TransactionId bringBackALostReservationOf(Operation lostBody) {
+        TransactionId paid = upgradeWithALostReservationOf(lostBody);
         mend();
         return paid;
     }

@@ -18,7 +18,7 @@ final class OldMover {
     static void move(World world, int from, int to, int target) {
         int source = world.map().shardOf(from);
         if (!(write(world, source, new Command.BeginMove(from, to, target)) instanceof Reply.Moving(Move move))) return;
-        copy(world, move, new Query.Claims(move, START));
+        copy(world, move, new Query.Reservations(move, START));
         write(world, source, new Command.Pack(move, START));
         copy(world, move, new Query.Packed(move, START));
         write(world, target, new Command.Own(move));

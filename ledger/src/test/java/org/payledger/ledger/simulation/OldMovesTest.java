@@ -23,7 +23,7 @@ final class OldMovesTest extends ForcedLedger {
         OldMover.move(world, slot, slot + 1, SURVIVOR);
         loser.goBackTo(surviving);
         survivor.goBackTo(unmoved);
-        assertThat(world.order(Map.of(LOSER, surviving, SURVIVOR, unmoved)).orElseThrow())
+        assertThat(world.requestForce(Map.of(LOSER, surviving, SURVIVOR, unmoved)).orElseThrow())
                 .contains("a later move of slots, which shard " + THIRD + " remembers");
     }
 
@@ -38,7 +38,7 @@ final class OldMovesTest extends ForcedLedger {
         world.send(THIRD, new Command.Unpack(onward, page.parcels(), null));
         loser.goBackTo(surviving);
         survivor.goBackTo(unmoved);
-        assertThat(world.order(Map.of(LOSER, surviving, SURVIVOR, unmoved)).orElseThrow())
+        assertThat(world.requestForce(Map.of(LOSER, surviving, SURVIVOR, unmoved)).orElseThrow())
                 .contains("lacks the handover", "which shard " + THIRD + " remembers");
     }
 
@@ -49,7 +49,7 @@ final class OldMovesTest extends ForcedLedger {
         OldMover.move(world, slot, slot + 1, THIRD);
         world.send(SURVIVOR, new Command.Tick());
         upgrade();
-        assertThat(world.order(Map.of(SURVIVOR, survivor.entries() - 1))).isEmpty();
+        assertThat(world.requestForce(Map.of(SURVIVOR, survivor.entries() - 1))).isEmpty();
         mend();
         applied(key, payment);
         assertThat(balance(shop)).isEqualTo(100);

@@ -14,7 +14,7 @@ import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.TransactionId;
@@ -49,12 +49,12 @@ final class OldRivalSurvivorTest extends ForcedLedger {
     }
 
     @Test
-    void aRefundWithNoIdStillReplaysIfItsKeysShardThenLosesThatClaim() {
+    void aRefundWithNoIdStillReplaysIfItsKeysShardThenLosesThatReservation() {
         open(RuleVersion.V0_5);
         world.await(gateway.createAccount(bob));
-        TransactionId paid = applied(key, new Order.Payment(bob.id(), shop, 50, 0, USD, Metadata.NONE));
+        TransactionId paid = applied(key, new Operation.Payment(bob.id(), shop, 50, 0, USD, Metadata.NONE));
         surviving = loser.entries();
-        Order refund = new Order.Refund(paid, "", 20, Metadata.NONE);
+        Operation refund = new Operation.Refund(paid, "", 20, Metadata.NONE);
         TransactionId refunded = applied(foreignKey, refund);
         Runnable forceTheRival = loseAndMend();
         applied(foreignKey, refund);
@@ -75,7 +75,7 @@ final class OldRivalSurvivorTest extends ForcedLedger {
         assertPaidOnce(paid);
     }
 
-    /** The key's shard loses the rival's fence, and takes the renewed claim back from the rival's result. */
+    /** The key's shard loses the rival's fence, and takes the renewed reservation back from the rival's result. */
     @Test
     void aRenewedKeyLeadsToItsFirstResultThoughItsShardHasBeenForcedSince() {
         open(RuleVersion.V0_5);
@@ -93,17 +93,17 @@ final class OldRivalSurvivorTest extends ForcedLedger {
 
     @ParameterizedTest
     @EnumSource(names = {"V0_4", "V0_5"})
-    void aKeyLeadsToItsFirstResultThoughItsClaimWasLostWithTheFirstSurvivor(RuleVersion version) {
+    void aKeyLeadsToItsFirstResultThoughItsReservationWasLostWithTheFirstSurvivor(RuleVersion version) {
         open(version);
-        int unclaimed = world.shards.get(SURVIVOR).entries();
+        int unreserved = world.shards.get(SURVIVOR).entries();
         TransactionId paid = applied(foreignKey, deposit);
-        world.shards.get(SURVIVOR).loseAllBut(unclaimed);
+        world.shards.get(SURVIVOR).loseAllBut(unreserved);
         loseAndMend().run();
         mend();
         assertPaidOnce(paid);
     }
 
-    /** The new shard has never seen a fence. A key that takes two steps keeps its tag only in its claim. */
+    /** The new shard has never seen a fence. A key that takes two steps keeps its tag only in its reservation. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aKeyLeadsToItsFirstResultThoughTheLedgerHasGrownSince(boolean takesTwoSteps) {
@@ -130,14 +130,14 @@ final class OldRivalSurvivorTest extends ForcedLedger {
         assertThat(grown.await(grown.newGateway().account(shop)).orElseThrow().balance().longValueExact()).isEqualTo(5);
     }
 
-    /** No other shard is forced and no slot moves, so it does not walk its results, and misses a claim that the test has taken. */
+    /** No other shard is forced and no slot moves, so it does not walk its results, and misses a reservation that the test has taken. */
     @Test
     void aSingleLossHasNoRival() {
         open(RuleVersion.V0_5);
         applied(foreignKey, deposit);
-        int unclaimed = world.shards.get(SURVIVOR).entries();
+        int unreserved = world.shards.get(SURVIVOR).entries();
         applied("{" + ann + "}next", deposit);
-        world.shards.get(SURVIVOR).goBackTo(unclaimed);
+        world.shards.get(SURVIVOR).goBackTo(unreserved);
         loser.loseAllBut(loser.entries());
         mend();
         assertThat(loser.commands()).noneMatch(Command.Restate.class::isInstance);
@@ -174,7 +174,7 @@ final class OldRivalSurvivorTest extends ForcedLedger {
     void whatWasRefusedOnAnotherShardIsListed() {
         open(RuleVersion.V0_5);
         applied(key, deposit);
-        Order payout = new Order.Transfer(shop, "funding:USD", 5, USD, Metadata.NONE);
+        Operation payout = new Operation.Transfer(shop, "funding:USD", 5, USD, Metadata.NONE);
         applied(key("payout"), payout);
         Runnable forceTheRival = loseAndMend();
         move(SlotMap.slotOf(shop), THIRD);
@@ -186,21 +186,21 @@ final class OldRivalSurvivorTest extends ForcedLedger {
                 .containsOnlyOnce("its key had been refused");
     }
 
-    /** Downtime does not age a key. It may come before the rival renews the claim, or after the key's shard has lost it. */
+    /** Downtime does not age a key. It may come before the rival renews the reservation, or after the key's shard has lost it. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aKeyThatDowntimeKeptAliveLeadsToItsFirstResult(boolean losesTheClaim) {
+    void aKeyThatDowntimeKeptAliveLeadsToItsFirstResult(boolean losesTheReservation) {
         open(RuleVersion.V0_5);
-        int unclaimed = world.shards.get(SURVIVOR).entries();
+        int unreserved = world.shards.get(SURVIVOR).entries();
         TransactionId paid = applied(foreignKey, deposit);
-        if (losesTheClaim) world.shards.get(SURVIVOR).loseAllBut(unclaimed);
+        if (losesTheReservation) world.shards.get(SURVIVOR).loseAllBut(unreserved);
         Runnable forceTheRival = loseAndMend();
         for (int stop = 0; stop < 6; stop++) {
             world.pass(6 * LossStory.DAY);
             world.shards.forEach(shard -> shard.changeLeader(0));
             mend();
         }
-        if (!losesTheClaim) assertThat(applied(foreignKey, deposit)).isNotEqualTo(paid);
+        if (!losesTheReservation) assertThat(applied(foreignKey, deposit)).isNotEqualTo(paid);
         forceTheRival.run();
         upgrade();
         mend();
@@ -218,7 +218,7 @@ final class OldRivalSurvivorTest extends ForcedLedger {
         assertThat(applied(key, deposit)).isEqualTo(paid);
         assertThat(balance(shop)).isEqualTo(10);
         assertThat(world.await(gateway.cases(true, null, 10)).toString()).containsOnlyOnce("its key had paid again");
-        applied(key("back"), new Order.Reversal(paid, Metadata.NONE));
+        applied(key("back"), new Operation.Reversal(paid, Metadata.NONE));
         assertThat(applied(key, deposit)).isEqualTo(paid);
         assertThat(balance(shop)).as("the balance after one deposit").isEqualTo(5);
     }

@@ -11,11 +11,11 @@ import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.shard.state.RuleVersion;
 
 /**
- * A deposed leader claims a key and pays a deposit in one entry. The others never hear of that, and bind the key to a payment,
+ * A deposed leader reserves a key and pays a deposit in one entry. The others never hear of that, and bind the key to a payment,
  * which another shard executes. No slot ever moves.
  */
 final class OtherBodyTailTest extends ForcedLedger {
-    /** How the shard that made the payment answers the order. */
+    /** How the shard that made the payment answers the force request. */
     enum Payer {
         THROUGH_ITS_LEADER, THROUGH_A_COPY, THROUGH_A_COPY_WITH_THE_PAYMENT_IN_ITS_TAIL
     }
@@ -35,7 +35,7 @@ final class OtherBodyTailTest extends ForcedLedger {
         TransactionId paid = applied(key, payment);
 
         deposed.takeOver();
-        assertThat(world.order(switch (answers) {
+        assertThat(world.requestForce(switch (answers) {
             case THROUGH_ITS_LEADER -> Map.of(LOSER, known);
             case THROUGH_A_COPY -> Map.of(LOSER, known, SURVIVOR, world.shards.get(SURVIVOR).entries());
             case THROUGH_A_COPY_WITH_THE_PAYMENT_IN_ITS_TAIL -> Map.of(LOSER, known, SURVIVOR, beforeThePayment);

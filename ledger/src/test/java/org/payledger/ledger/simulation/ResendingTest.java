@@ -13,7 +13,7 @@ import org.payledger.ledger.model.AccountStatus;
 import org.payledger.ledger.model.IfShort;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.Register;
@@ -55,7 +55,7 @@ final class ResendingTest extends ForcedLedger {
     @Test
     void aPaymentWaitsForItsAccount() {
         open(RuleVersion.LATEST);
-        Order purchase = new Order.Payment(bob.id(), shop, 10, 0, USD, Metadata.NONE);
+        Operation purchase = new Operation.Payment(bob.id(), shop, 10, 0, USD, Metadata.NONE);
         world.await(gateway.createAccount(bob));
         applied(key, purchase);
         lose();
@@ -68,9 +68,9 @@ final class ResendingTest extends ForcedLedger {
     void aPayoutWaitsForTheLostEndOfABlock() {
         open(RuleVersion.LATEST);
         applied("deposit", deposit);
-        applied("block", new Order.Update(shop, AccountStatus.DEBITS_BLOCKED, Metadata.NONE));
+        applied("block", new Operation.Update(shop, AccountStatus.DEBITS_BLOCKED, Metadata.NONE));
         surviving = loser.entries();
-        Order unblock = new Order.Update(shop, AccountStatus.ACTIVE, Metadata.NONE);
+        Operation unblock = new Operation.Update(shop, AccountStatus.ACTIVE, Metadata.NONE);
         applied("unblock", unblock);
         lose();
         assertPutOff(key, payout(5L), "account_blocked");
@@ -130,12 +130,12 @@ final class ResendingTest extends ForcedLedger {
         open(RuleVersion.LATEST);
         world.await(gateway.createAccount(bob));
         surviving = loser.entries();
-        applied("top-up", new Order.Transfer("funding:USD", bob.id(), 50, USD, Metadata.NONE));
-        Order purchase = new Order.Payment(bob.id(), shop, 100, 0, USD, Metadata.NONE);
+        applied("top-up", new Operation.Transfer("funding:USD", bob.id(), 50, USD, Metadata.NONE));
+        Operation purchase = new Operation.Payment(bob.id(), shop, 100, 0, USD, Metadata.NONE);
         applied(key, purchase);
         lose();
         assertPutOff(key, purchase, "insufficient_funds");
-        applied("top-up", new Order.Transfer("funding:USD", bob.id(), 50, USD, Metadata.NONE));
+        applied("top-up", new Operation.Transfer("funding:USD", bob.id(), 50, USD, Metadata.NONE));
         applied(key, purchase);
         assertThat(balance(shop)).isEqualTo(100);
     }
@@ -143,7 +143,7 @@ final class ResendingTest extends ForcedLedger {
     @Test
     void aHoldThatLacksFundsIsRefusedOnlyAfterTheEnd() {
         losePayout();
-        Order hold = new Order.Hold(ann, shop, FUNDS + 1, USD, 60, Metadata.NONE);
+        Operation hold = new Operation.Hold(ann, shop, FUNDS + 1, USD, 60, Metadata.NONE);
         assertPutOff(key, hold, "insufficient_funds");
         world.await(gateway.endResending());
         assertThat(world.await(gateway.submit(key, hold)))
@@ -180,12 +180,12 @@ final class ResendingTest extends ForcedLedger {
         mend();
     }
 
-    private Order payout(@Nullable Long exactly) {
-        return new Order.Transfer(shop, "funding:USD", 1000, USD, Metadata.NONE, IfShort.MOVE_LESS, exactly);
+    private Operation payout(@Nullable Long exactly) {
+        return new Operation.Transfer(shop, "funding:USD", 1000, USD, Metadata.NONE, IfShort.MOVE_LESS, exactly);
     }
 
-    private void assertPutOff(String name, Order order, String why) {
-        assertThatThrownBy(() -> world.await(gateway.submit(name, order))).isInstanceOf(Unavailable.class)
+    private void assertPutOff(String name, Operation operation, String why) {
+        assertThatThrownBy(() -> world.await(gateway.submit(name, operation))).isInstanceOf(Unavailable.class)
                 .hasMessageContainingAll(why, "end-resending");
     }
 }

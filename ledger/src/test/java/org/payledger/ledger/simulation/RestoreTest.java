@@ -24,7 +24,7 @@ import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Leg;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
@@ -36,11 +36,11 @@ import org.payledger.ledger.shard.state.RuleVersion;
 final class RestoreTest {
     private static final String USD = "USD";
     private static final Metadata NONE = Metadata.NONE;
-    private static final Order PAYMENT = new Order.Payment("ann", "shop", 100, 10, USD, NONE);
+    private static final Operation PAYMENT = new Operation.Payment("ann", "shop", 100, 10, USD, NONE);
     private static final Fact FAILED = new Fact(Fact.Type.PAYMENT_FAILED, "", 0);
 
     private final World world = new World(1, LedgerRules.defaults(1), 3, 1);
-    private final Map<String, Order> sent = new LinkedHashMap<>();
+    private final Map<String, Operation> sent = new LinkedHashMap<>();
     private Gateway gateway = world.newGateway();
     private List<Integer> backup = List.of();
 
@@ -59,18 +59,18 @@ final class RestoreTest {
     @ValueSource(booleans = {false, true})
     void resendingInOrderGivesTheSameBalances(boolean grown) {
         if (grown) grow();
-        send(new Order.Refund(send(PAYMENT), "", 30, NONE));
-        TransactionId captured = send(new Order.Capture(send(hold()), 40, 4, NONE));
-        send(new Order.Refund(captured, "re_1", 10, NONE));
-        send(new Order.Release(send(hold())));
-        send(new Order.Reversal(send(new Order.Transfer("ann", "shop", 7, USD, NONE)), NONE));
-        send(new Order.Reversal(send(new Order.Legs(List.of(new Leg("ann", USD, -9), new Leg("shop", USD, 9)), NONE)),
+        send(new Operation.Refund(send(PAYMENT), "", 30, NONE));
+        TransactionId captured = send(new Operation.Capture(send(hold()), 40, 4, NONE));
+        send(new Operation.Refund(captured, "re_1", 10, NONE));
+        send(new Operation.Release(send(hold())));
+        send(new Operation.Reversal(send(new Operation.Transfer("ann", "shop", 7, USD, NONE)), NONE));
+        send(new Operation.Reversal(send(new Operation.Legs(List.of(new Leg("ann", USD, -9), new Leg("shop", USD, 9)), NONE)),
                 NONE));
         List<Object> before = accounts();
 
         restore();
         for (boolean again : List.of(false, true)) {
-            sent.forEach((key, order) -> assertThat(world.await(gateway.submit(key, order))).as(key)
+            sent.forEach((key, operation) -> assertThat(world.await(gateway.submit(key, operation))).as(key)
                     .isInstanceOf(Outcome.Applied.class).matches(outcome -> outcome.replayed() == again));
             assertThat(accounts()).isEqualTo(before);
         }
@@ -79,7 +79,7 @@ final class RestoreTest {
     @Test
     void aLostIdRecordsNothingUntilItsRequestIsSentAgain() {
         TransactionId lost = send(PAYMENT);
-        Order refund = new Order.Refund(lost, "", 30, NONE);
+        Operation refund = new Operation.Refund(lost, "", 30, NONE);
         restore();
         assertThatThrownBy(() -> world.await(gateway.submit("refund", refund)))
                 .isInstanceOfSatisfying(Unavailable.class, wait -> assertThat(wait.namesLostId()).isTrue());
@@ -98,9 +98,9 @@ final class RestoreTest {
     void aLostIdWhoseRequestIsNowRefusedFindsNothing() {
         TransactionId lost = send(PAYMENT);
         restore();
-        applied("spend", new Order.Transfer("ann", "funding:USD", 1000, USD, NONE));
+        applied("spend", new Operation.Transfer("ann", "funding:USD", 1000, USD, NONE));
         assertThat(world.await(gateway.submit("key-0", PAYMENT))).isInstanceOf(Outcome.Refused.class);
-        assertThat(world.await(gateway.submit("refund", new Order.Refund(lost, "", 30, NONE))))
+        assertThat(world.await(gateway.submit("refund", new Operation.Refund(lost, "", 30, NONE))))
                 .isEqualTo(new Outcome.Refused<>(Refusal.of(Refusal.Reason.PAYMENT_NOT_FOUND), false));
         assertThat(world.await(gateway.notify(lost, FAILED))).isEqualTo(Delivery.UNKNOWN_PAYMENT);
     }
@@ -111,7 +111,7 @@ final class RestoreTest {
         restore();
         applied("key-0", PAYMENT);
         world.age(TimeUnit.DAYS.toMicros(33));
-        applied("key-0", new Order.Payment("ann", "shop", 500, 0, USD, NONE));
+        applied("key-0", new Operation.Payment("ann", "shop", 500, 0, USD, NONE));
         assertThat(world.await(gateway.find(lost))).isEmpty();
         assertThat(world.await(gateway.notify(lost, FAILED))).isEqualTo(Delivery.UNKNOWN_PAYMENT);
         assertIdLost(refundOf(lost));
@@ -121,8 +121,8 @@ final class RestoreTest {
     void eachNoticeForAPaymentThatIsNowRefusedIsListedUnderItsOwnId() {
         List<TransactionId> lost = List.of(send(PAYMENT), send(PAYMENT), send(PAYMENT));
         restore();
-        applied("spend", new Order.Transfer("ann", "funding:USD", 1000, USD, NONE));
-        sent.forEach((key, order) -> assertThat(world.await(gateway.submit(key, order)))
+        applied("spend", new Operation.Transfer("ann", "funding:USD", 1000, USD, NONE));
+        sent.forEach((key, operation) -> assertThat(world.await(gateway.submit(key, operation)))
                 .isInstanceOf(Outcome.Refused.class));
         for (int round = 0; round < 2; round++) {
             lost.forEach(id -> assertThat(world.await(gateway.notify(id, FAILED))).isEqualTo(Delivery.UNKNOWN_PAYMENT));
@@ -161,7 +161,7 @@ final class RestoreTest {
         TransactionId id = send(PAYMENT);
         world.follow(RuleVersion.LATEST);
         assertThat(world.await(old.gateway.find(id))).isPresent();
-        assertThat(world.await(old.gateway.submit("refund", new Order.Refund(id, "", 30, NONE))))
+        assertThat(world.await(old.gateway.submit("refund", new Operation.Refund(id, "", 30, NONE))))
                 .isInstanceOf(Outcome.Applied.class);
         assertThat(world.await(old.gateway.notify(id, Fact.SUCCEEDED))).isEqualTo(Delivery.APPLIED);
         world.setReachable(1, false);
@@ -173,13 +173,13 @@ final class RestoreTest {
         world.follow(RuleVersion.V0_3);
         TransactionId payment = send(PAYMENT);
         TransactionId hold = send(hold());
-        TransactionId transfer = send(new Order.Transfer("ann", "shop", 7, USD, NONE));
+        TransactionId transfer = send(new Operation.Transfer("ann", "shop", 7, USD, NONE));
         restore();
         world.follow(RuleVersion.LATEST);
         Recorded again = applied("key-0", PAYMENT);
 
-        List.of(refundOf(payment), new Order.Capture(hold, 40, 4, NONE), new Order.Release(hold),
-                new Order.Reversal(transfer, NONE)).forEach(this::assertIdLost);
+        List.of(refundOf(payment), new Operation.Capture(hold, 40, 4, NONE), new Operation.Release(hold),
+                new Operation.Reversal(transfer, NONE)).forEach(this::assertIdLost);
         applied("new", refundOf(again.id()));
     }
 
@@ -215,7 +215,7 @@ final class RestoreTest {
         backup = world.shards.stream().map(SimulatedShard::entries).toList();
         world.await(gateway.snapshot());
         world.age(TimeUnit.DAYS.toMicros(33));
-        TransactionId lost = applied("reused", new Order.Payment("ann", "shop", 500, 0, USD, NONE)).id();
+        TransactionId lost = applied("reused", new Operation.Payment("ann", "shop", 500, 0, USD, NONE)).id();
         restore();
         world.follow(RuleVersion.LATEST);
 
@@ -225,15 +225,15 @@ final class RestoreTest {
         assertThat(world.await(WholeTimeline.of(gateway, earlier.id()))).hasSize(1);
     }
 
-    private void assertIdLost(Order order) {
+    private void assertIdLost(Operation operation) {
         for (boolean again : List.of(false, true)) {
-            assertThat(world.await(gateway.submit(order.getClass().getSimpleName(), order)))
+            assertThat(world.await(gateway.submit(operation.getClass().getSimpleName(), operation)))
                     .isEqualTo(new Outcome.Refused<>(Refusal.of(Refusal.Reason.ID_LOST), again));
         }
     }
 
-    private static Order refundOf(TransactionId payment) {
-        return new Order.Refund(payment, "", 30, NONE);
+    private static Operation refundOf(TransactionId payment) {
+        return new Operation.Refund(payment, "", 30, NONE);
     }
 
     private static TransactionId withoutKey(Recorded made) {
@@ -268,17 +268,17 @@ final class RestoreTest {
                 .<Object>map(view -> List.of(view.balance(), view.held())).toList();
     }
 
-    private static Order hold() {
-        return new Order.Hold("ann", "shop", 50, USD, 600, NONE);
+    private static Operation hold() {
+        return new Operation.Hold("ann", "shop", 50, USD, 600, NONE);
     }
 
-    private TransactionId send(Order order) {
+    private TransactionId send(Operation operation) {
         String key = "key-" + sent.size();
-        sent.put(key, order);
-        return applied(key, order).id();
+        sent.put(key, operation);
+        return applied(key, operation).id();
     }
 
-    private Recorded applied(String key, Order order) {
-        return ((Outcome.Applied<Recorded>) world.linked(world.await(gateway.submit(key, order)))).value();
+    private Recorded applied(String key, Operation operation) {
+        return ((Outcome.Applied<Recorded>) world.linked(world.await(gateway.submit(key, operation)))).value();
     }
 }

@@ -15,7 +15,7 @@ import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.Tracked;
@@ -28,7 +28,7 @@ import org.payledger.ledger.shard.state.Header;
 import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.ledger.store.Table;
 
-/** A key lasts until every shard has run for 32 days since. Its claim is on shard 0, and its result on shard 1. */
+/** A key lasts until every shard has run for 32 days since. Its reservation is on shard 0, and its result on shard 1. */
 final class SharedHorizonTest extends ForcedLedger {
     private static final long DAY = 86_400 * SECOND;
     private static final Fact REFUND = new Fact(Fact.Type.REFUND_SUCCEEDED, "r", 40);
@@ -100,7 +100,7 @@ final class SharedHorizonTest extends ForcedLedger {
     }
 
     @Test
-    void aShardThatHasYetToHearOfVersion6IgnoresAnOrderToForget() {
+    void aShardThatHasYetToHearOfVersion6IgnoresACommandToForget() {
         TransactionId paid = payAt(RuleVersion.V0_5);
         world.send(LOSER, new Command.ForgetKeys(world.date(LOSER)));
         assertThat(applied(key, payment)).isEqualTo(paid);
@@ -127,8 +127,8 @@ final class SharedHorizonTest extends ForcedLedger {
         open(RuleVersion.LATEST);
         String cy = account("cy", THIRD);
         world.await(gateway.createAccount(new AccountDefinition(cy, AccountKind.CUSTOMER, USD, FUNDS, 0)));
-        Order ofCy = new Order.Payment(cy, shop, 100, 0, USD, Metadata.NONE);
-        Order second = annPaysFirst ? ofCy : payment;
+        Operation ofCy = new Operation.Payment(cy, shop, 100, 0, USD, Metadata.NONE);
+        Operation second = annPaysFirst ? ofCy : payment;
         applied(key, annPaysFirst ? payment : ofCy);
         world.age(31 * DAY);
         world.pass(2 * DAY);
@@ -158,9 +158,9 @@ final class SharedHorizonTest extends ForcedLedger {
     }
 
     @Test
-    void aSearchForLostClaimsLeavesOutAForgottenResultThatIsStillStored() {
+    void aSearchForLostReservationsLeavesOutAForgottenResultThatIsStillStored() {
         payAt(RuleVersion.LATEST);
-        Query search = new Query.ImpliedClaims(new Doubt(LOSER, 1, 0, world.genesis, 1L), Long.MAX_VALUE, new byte[0]);
+        Query search = new Query.ImpliedReservations(new Doubt(LOSER, 1, 0, world.genesis, 1L), Long.MAX_VALUE, new byte[0]);
         assertThat(((Reply.Parcels) world.ask(SURVIVOR, search)).parcels()).hasSize(1);
         Runnable putBack = keepResults(SURVIVOR);
         world.age(33 * DAY);
@@ -192,7 +192,7 @@ final class SharedHorizonTest extends ForcedLedger {
     }
 
     @Test
-    void eachOfAThousandShardsLogsOneOrderToForgetIn84Seconds() {
+    void eachOfAThousandShardsLogsOneCommandToForgetIn84Seconds() {
         World large = new World(1, LedgerRules.defaults(1), 1000, 0);
         large.age(0);
         large.pass(33 * DAY);

@@ -22,7 +22,7 @@ import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.Tail;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.shard.TailRehearsal;
-import org.payledger.ledger.shard.recovery.LostClaims;
+import org.payledger.ledger.shard.recovery.LostReservations;
 import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.ledger.shard.state.Stopwatch;
 import org.payledger.ledger.store.MemoryStore;
@@ -110,7 +110,7 @@ final class SimulatedShard {
     RuleVersion version = RuleVersion.LATEST;
 
     private final Function<Store, Shard> open;
-    private final IntConsumer order;
+    private final IntConsumer forceRequest;
     private final Scheduler scheduler;
     private final SplittableRandom random;
     private List<Pending> pending = new ArrayList<>();
@@ -126,9 +126,9 @@ final class SimulatedShard {
     private int wentBackTo;
     private long soundMicros;
 
-    /** @param order has the log forced, of which so many entries are known to be committed */
-    SimulatedShard(Function<Store, Shard> open, IntConsumer order, Scheduler scheduler, SplittableRandom random) {
-        this.order = order;
+    /** @param forceRequest has the log forced, of which so many entries are known to be committed */
+    SimulatedShard(Function<Store, Shard> open, IntConsumer forceRequest, Scheduler scheduler, SplittableRandom random) {
+        this.forceRequest = forceRequest;
         this.open = open;
         this.scheduler = scheduler;
         this.random = random;
@@ -235,7 +235,7 @@ final class SimulatedShard {
         return new Copy(entries);
     }
 
-    /** Whether only a forced quorum committed an entry. No replica takes an order while its log ends with such a one. */
+    /** Whether only a forced quorum committed an entry. No replica takes a force request while its log ends with such a one. */
     boolean wasLoggedAlone(int index) {
         return loggedAlone.contains(log.get(index));
     }
@@ -262,8 +262,8 @@ final class SimulatedShard {
             int forced = follower.forcedQuorums();
             begin(i, follower);
             log.get(i).finishOn(follower);
-            boolean namesOldOrder = forced > 0 && circumstances.get(i).version != circumstances.get(i - 1).version;
-            if (namesOldOrder || forced != follower.forcedQuorums() || !slots.equals(follower.slots())) last = i + 1;
+            boolean namesOldForceRequest = forced > 0 && circumstances.get(i).version != circumstances.get(i - 1).version;
+            if (namesOldForceRequest || forced != follower.forcedQuorums() || !slots.equals(follower.slots())) last = i + 1;
         }
         return last;
     }
@@ -273,10 +273,10 @@ final class SimulatedShard {
         force(wentBackTo);
     }
 
-    /** Only an older release obeys an order that has not been judged. */
+    /** Only an older release obeys a force request that has not been judged. */
     private void force(int committed) {
         if (version.atLeast(RuleVersion.V0_6)) {
-            order.accept(committed);
+            forceRequest.accept(committed);
         } else {
             forcedQuorums++;
         }
@@ -341,19 +341,19 @@ final class SimulatedShard {
     }
 
     /** What the entries beyond these would do, to a replica that has yet to apply them. */
-    Tail tailAfter(int committed, List<Long> orders) {
+    Tail tailAfter(int committed, List<Long> forceRequests) {
         MemoryStore rows = storeAfter(committed);
         return TailRehearsal.of(open.apply(rows), IntStream.range(committed, log.size())
                 .mapToObj(i -> new TailRehearsal.Entry(copy -> begin(i, copy),
                         log.get(i).frames.stream().map(Decoder::new).toList()))
-                .toList(), orders).apply(rows);
+                .toList(), forceRequests).apply(rows);
     }
 
     Shard stateAfter(int entries) {
         return open.apply(storeAfter(entries));
     }
 
-    /** Obeys an order: keeps the first entries of the log, and logs the record of its forcing after them. */
+    /** Obeys a force request: keeps the first entries of the log, and logs the record of its forcing after them. */
     void obey(int kept, List<Command> record) {
         goBackTo(kept);
         pending.clear();
@@ -369,7 +369,7 @@ final class SimulatedShard {
         Shard follower = open.apply(copy);
         for (int i = 0; i <= entries; i++) {
             if (restores.contains(i)) {
-                LostClaims.restartCount(copy);
+                LostReservations.restartCount(copy);
                 follower = open.apply(copy);
             }
             if (i == entries) break;

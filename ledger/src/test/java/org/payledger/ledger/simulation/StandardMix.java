@@ -17,7 +17,7 @@ import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 
@@ -85,10 +85,10 @@ final class StandardMix {
 
     private void pay(int merchant, String key, long amount) {
         long fee = 30 + amount * 29 / 1000;
-        Order order = new Order.Payment(customer(random.nextInt(customers)), merchant(merchant), amount, fee, "USD",
+        Operation operation = new Operation.Payment(customer(random.nextInt(customers)), merchant(merchant), amount, fee, "USD",
                 Metadata.NONE);
         flows[merchant].creditsSent += amount - fee;
-        request("payment", 0, gateway -> gateway.submit(key, order), outcome -> {
+        request("payment", 0, gateway -> gateway.submit(key, operation), outcome -> {
             Recorded paid = ((Outcome.Applied<Recorded>) outcome).value();
             flows[merchant].creditsDone += amount - fee;
             if (random.nextDouble() < 0.1) request("look-up", SECOND, gateway -> gateway.find(paid.id()), _ -> {});
@@ -114,8 +114,8 @@ final class StandardMix {
         if (amount == 0) return;
         takings[merchant] = 0;
         flows[merchant].debitsSent += amount;
-        Order order = new Order.Transfer(merchant(merchant), "funding:USD", amount, "USD", Metadata.NONE);
-        request("payout", 0, gateway -> gateway.submit("payout" + random.nextLong(), order), outcome -> {
+        Operation operation = new Operation.Transfer(merchant(merchant), "funding:USD", amount, "USD", Metadata.NONE);
+        request("payout", 0, gateway -> gateway.submit("payout" + random.nextLong(), operation), outcome -> {
             assertThat(outcome).isInstanceOf(Outcome.Applied.class);
             flows[merchant].debitsDone += amount;
         });

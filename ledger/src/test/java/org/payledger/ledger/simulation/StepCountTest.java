@@ -16,7 +16,7 @@ import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Frames;
@@ -112,9 +112,9 @@ final class StepCountTest {
 
     private CompletableFuture<Void> pay(Gateway gateway) {
         int found = Arrays.binarySearch(weights, random.nextDouble(weights[MERCHANTS - 1]));
-        Order order = new Order.Payment("c" + random.nextInt(CUSTOMERS), "m" + (found < 0 ? -found - 1 : found), 100, 3,
+        Operation operation = new Operation.Payment("c" + random.nextInt(CUSTOMERS), "m" + (found < 0 ? -found - 1 : found), 100, 3,
                 "USD", Metadata.NONE);
-        return gateway.submit("k" + sent++, order).thenAccept(outcome -> {
+        return gateway.submit("k" + sent++, operation).thenAccept(outcome -> {
             if (outcome instanceof Outcome.Applied) applied++;
         });
     }

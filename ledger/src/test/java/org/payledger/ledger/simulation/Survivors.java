@@ -19,7 +19,7 @@ import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.ledger.simulation.SimulatedShard.Copy;
 
-/** The copies that may outlive their shards, and an operator who tries a later one whenever an order is declined. */
+/** The copies that may outlive their shards, and an operator who tries a later one whenever a force request is declined. */
 final class Survivors {
     private static final Pattern SHARD = Pattern.compile("shard (\\d+)");
 
@@ -41,7 +41,7 @@ final class Survivors {
     private final Map<Integer, Integer> entriesAfterOldMoves = new TreeMap<>();
     private int losses;
 
-    /** @param tally hears what came of the first order after each loss */
+    /** @param tally hears what came of the first force request after each loss */
     Survivors(World world, LongSupplier clockError, Consumer<String> tally) {
         this.world = world;
         random = world.random;
@@ -70,7 +70,7 @@ final class Survivors {
     void lose(Collection<Integer> losers, Runnable meanwhile) {
         Map<Integer, List<Candidate>> candidates = new TreeMap<>();
         losers.forEach(shard -> candidates.put(shard, stop(shard)));
-        Optional<String> refusal = order(candidates, meanwhile);
+        Optional<String> refusal = requestForce(candidates, meanwhile);
         tally.accept(refusal.map(Survivors::kindOf).orElse("obeyed"));
         while (refusal.isPresent()) {
             String reason = refusal.get();
@@ -79,7 +79,7 @@ final class Survivors {
                     .filter(Objects::nonNull).filter(left -> !left.getFirst().isWhole).findFirst()
                     .orElseThrow(() -> new AssertionError("it names no copy that lacks anything: " + reason))
                     .removeFirst();
-            refusal = order(candidates, meanwhile);
+            refusal = requestForce(candidates, meanwhile);
         }
         losses++;
         losers.forEach(entriesAfterOldMoves::remove);
@@ -136,7 +136,7 @@ final class Survivors {
     }
 
     /** Each copy is unsure of its last few committed entries, and must keep them all the same. */
-    private Optional<String> order(Map<Integer, List<Candidate>> candidates, Runnable meanwhile) {
+    private Optional<String> requestForce(Map<Integer, List<Candidate>> candidates, Runnable meanwhile) {
         Map<Integer, Integer> known = new TreeMap<>();
         Map<Integer, List<SimulatedShard.LogEntry>> committed = new TreeMap<>();
         candidates.forEach((number, left) -> {
@@ -145,7 +145,7 @@ final class Survivors {
             known.put(number, left.getFirst().known);
             committed.put(number, List.copyOf(shard.log.subList(0, left.getFirst().due)));
         });
-        Optional<String> refusal = new SimulatedOrder(world, known).give(() -> random.nextInt(8) == 0, meanwhile);
+        Optional<String> refusal = new SimulatedForceRequest(world, known).give(() -> random.nextInt(8) == 0, meanwhile);
         committed.forEach((shard, entries) -> assertThat(
                 world.shards.get(shard).log.stream().limit(entries.size()).toList().equals(entries))
                 .as("shard " + shard + " keeps its committed entries").isTrue());

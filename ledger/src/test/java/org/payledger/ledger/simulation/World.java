@@ -57,14 +57,14 @@ public final class World {
     final class Node implements ShardPort {
         final Gateway gateway = new Gateway(this, rules, () -> this.knownMap);
         SlotMap knownMap = map;
-        /** Whether it sends no order with its claim, as 0.5.0 did while the cluster grew. */
+        /** Whether it sends no operation with its reservation, as 0.5.0 did while the cluster grew. */
         boolean takesTwoSteps;
         boolean crashed;
 
         @Override
         public CompletableFuture<byte[]> send(int shard, Access access, byte[] frame) {
             CompletableFuture<byte[]> reply = new CompletableFuture<>();
-            byte[] sent = takesTwoSteps && access == Access.START ? withoutOrders(frame) : frame;
+            byte[] sent = takesTwoSteps && access == Access.START ? withoutForceRequests(frame) : frame;
             transmit(() -> shards.get(shard).receive(access, sent, answer -> {
                 if (answer.length <= MAX_MESSAGE_BYTES) transmit(whileAlive(() -> reply.complete(answer)));
             }));
@@ -115,7 +115,7 @@ public final class World {
         for (int i = 0; i < shardCount + spare; i++) {
             int number = i;
             shards.add(new SimulatedShard(store -> new Shard(number, rules, genesis, store),
-                    committed -> assertThat(order(Map.of(number, committed))).isEmpty(), scheduler, random));
+                    committed -> assertThat(requestForce(Map.of(number, committed))).isEmpty(), scheduler, random));
         }
     }
 
@@ -244,20 +244,20 @@ public final class World {
                 .collect(Collectors.groupingBy(Transaction::time, Collectors.counting())).values());
     }
 
-    /** Gives a {@link SimulatedOrder}, and returns why it was declined. */
-    Optional<String> order(Map<Integer, Integer> committed) {
-        return new SimulatedOrder(this, committed).give();
+    /** Gives a {@link SimulatedForceRequest}, and returns why it was declined. */
+    Optional<String> requestForce(Map<Integer, Integer> committed) {
+        return new SimulatedForceRequest(this, committed).give();
     }
 
-    private static byte[] withoutOrders(byte[] frame) {
+    private static byte[] withoutForceRequests(byte[] frame) {
         var in = new Decoder(frame);
         long clock = Frames.open(in);
         var out = new Encoder(frame.length);
         Frames.start(out);
         while (in.hasMore()) {
             Command command = Frames.COMMANDS.read(in);
-            Frames.COMMANDS.write(out, command instanceof Command.ClaimKey(var key, var fingerprint, int executor, _, _)
-                    ? new Command.ClaimKey(key, fingerprint, executor, null)
+            Frames.COMMANDS.write(out, command instanceof Command.ReserveKey(var key, var fingerprint, int executor, _, _)
+                    ? new Command.ReserveKey(key, fingerprint, executor, null)
                     : command);
         }
         return Frames.finish(out, clock);

@@ -4,7 +4,7 @@ import java.util.BitSet;
 import org.payledger.codec.Codec;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Reply;
-import org.payledger.ledger.shard.recovery.LostClaims;
+import org.payledger.ledger.shard.recovery.LostReservations;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
@@ -18,7 +18,7 @@ final class Arrivals {
 
     Arrivals(StoreReader view) {
         // A forced quorum may have had a move made again, with other rows.
-        boolean wasForced = LostClaims.wereSearchedFor(view);
+        boolean wasForced = LostReservations.wereSearchedFor(view);
         view.scan(Table.REGISTERS, RowKeys.MOVES, (key, value) -> {
             if (!RowKeys.startsWith(key, RowKeys.MOVES)) return false;
             Reply.MoveHistory.Step step = STEPS.decode(value);
@@ -38,7 +38,7 @@ final class Arrivals {
         return latest[slot] >= time;
     }
 
-    /** Whether the shard may hold only some of a slot's rows. It discards the claims of one that has left before that returns. */
+    /** Whether the shard may hold only some of a slot's rows. It discards the reservations of one that has left before that returns. */
     boolean mayBePartial(int slot) {
         return gone.get(slot) || latest[slot] == Long.MAX_VALUE;
     }

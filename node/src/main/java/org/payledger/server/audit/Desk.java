@@ -61,7 +61,7 @@ final class Desk implements AutoCloseable {
         views = new HeldViews(site);
         peers.network().serve(Service.AUDIT, (_, request, responder) -> {
             Question question = Peers.QUESTIONS.decode(request);
-            ExecutorService threads = question instanceof Question.Claims || question instanceof Question.Results
+            ExecutorService threads = question instanceof Question.Reservations || question instanceof Question.Results
                     ? matches
                     : answers;
             if (threads.isShutdown()) {
@@ -135,12 +135,12 @@ final class Desk implements AutoCloseable {
                 }));
             }
             case Question.Poll(long job, int shard) -> progress(shard, inspection(job, shard));
-            case Question.SendClaims order -> {
-                inspection(order.job(), order.shard()).sendClaims(order, steps);
-                yield progress(order.shard(), inspection(order.job(), order.shard()));
+            case Question.SendReservations sending -> {
+                inspection(sending.job(), sending.shard()).sendReservations(sending, steps);
+                yield progress(sending.shard(), inspection(sending.job(), sending.shard()));
             }
-            case Question.Claims(long job, int shard, byte[] resultKeys) -> {
-                inspection(job, shard).takeClaims(resultKeys);
+            case Question.Reservations(long job, int shard, byte[] resultKeys) -> {
+                inspection(job, shard).takeReservations(resultKeys);
                 yield progress(shard, inspection(job, shard));
             }
             case Question.SendResults(long job, int shard, List<Integer> checkers) -> {

@@ -18,7 +18,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.MalformedException;
 import org.payledger.codec.Since;
-import org.payledger.ledger.shard.recovery.LostClaims;
+import org.payledger.ledger.shard.recovery.LostReservations;
 import org.payledger.ledger.shard.state.Catalogue;
 import org.payledger.ledger.shard.state.Header;
 import org.payledger.ledger.shard.state.HotReader;
@@ -43,10 +43,10 @@ final class Inspection {
     /**
      * @param busy whether the last step asked for is still running
      * @param keys how many keyed transactions it has to account for
-     * @param keyHorizon the time before which its claims may have gone, as of its latest view
+     * @param keyHorizon the time before which its reservations may have gone, as of its latest view
      * @param uncompared the nodes whose replicas did not answer this one
      * @param failure why the check could not be completed
-     * @param mended true if a mending may have rebuilt claims of its results, and otherwise absent
+     * @param mended true if a mending may have rebuilt reservations of its results, and otherwise absent
      */
     record Progress(boolean busy, long records, long accounts, long keys, long keyHorizon, List<Finding> findings,
             List<Integer> uncompared, @Nullable String failure,
@@ -163,12 +163,12 @@ final class Inspection {
         });
     }
 
-    void sendClaims(Question.SendClaims order, Executor workers) {
+    void sendReservations(Question.SendReservations sending, Executor workers) {
         start(workers, () -> {
             catchUp();
-            mended = fromView(LostClaims::wereSearchedFor);
-            send(Table.CLAIMS, keys.packer(shard, order.slots()), order.checkers(),
-                    (to, claims) -> new Question.Claims(job, to, claims));
+            mended = fromView(LostReservations::wereSearchedFor);
+            send(Table.CLAIMS, keys.packer(shard, sending.slots()), sending.checkers(),
+                    (to, reservations) -> new Question.Reservations(job, to, reservations));
         });
     }
 
@@ -220,24 +220,24 @@ final class Inspection {
         keys.takeBack(position);
     }
 
-    void takeClaims(byte[] parcels) {
+    void takeReservations(byte[] parcels) {
         keys.add(parcels);
     }
 
     void conclude(long latestHorizon, Executor workers) {
         start(workers, () -> {
-            keys.forEachPileOfClaims(claims -> {
+            keys.forEachPileOfReservations(reservations -> {
                 Courtesy step = new Courtesy();
-                inView(view -> keys.match(view, claims));
+                inView(view -> keys.match(view, reservations));
                 step.rest(step.contention());
             });
-            keys.forEachUnclaimed(positions -> inView(view -> keys.name(view, positions,
+            keys.forEachUnreserved(positions -> inView(view -> keys.name(view, positions,
                     surelyRetainedAfter(Math.max(keyHorizon, latestHorizon)), findings)));
         });
     }
 
     /**
-     * A transaction comes at most a window after its claim. The horizon is behind the date by all the time that the
+     * A transaction comes at most a window after its reservation. The horizon is behind the date by all the time that the
      * shard was off, so keys that outlive their retention by the calendar are checked too.
      */
     private long surelyRetainedAfter(long horizon) {

@@ -17,8 +17,8 @@ import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
-import org.payledger.ledger.protocol.Claim;
-import org.payledger.ledger.shard.keys.ClaimRow;
+import org.payledger.ledger.protocol.KeyReservation;
+import org.payledger.ledger.shard.keys.ReservationRow;
 import org.payledger.ledger.shard.keys.KeyResult;
 import org.payledger.ledger.shard.state.Catalogue;
 import org.payledger.ledger.shard.state.RowKeys;
@@ -26,34 +26,34 @@ import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
 
 /**
- * Shows that no key was paid twice. A key has one claim, on its slot's owner, and a claim leads to at most one
- * transaction. So it is enough that some claim leads to every keyed transaction: a second payment would be left over.
- * Only a mending can give a key more claims, which {@link RepeatedKeys} sees through.
- * This notes the position of each transaction whose key is retained, and of each that a claim leads to, in {@link Piles}.
- * Claims come in the order of their hashes, and results are stored in that of their times. So claims are first piled by time too,
+ * Shows that no key was paid twice. A key has one reservation, on its slot's owner, and a reservation leads to at most one
+ * transaction. So it is enough that some reservation leads to every keyed transaction: a second payment would be left over.
+ * Only a mending can give a key more reservations, which {@link RepeatedKeys} sees through.
+ * This notes the position of each transaction whose key is retained, and of each that a reservation leads to, in {@link Piles}.
+ * Reservations come in the order of their hashes, and results are stored in that of their times. So reservations are first piled by time too,
  * or each would cost a read of the disk.
  */
 final class KeyCheck implements AutoCloseable {
     private static final Codec<KeyResult> RESULT = Codec.of(KeyResult.class);
-    /** A claim is sent as the key of its result, and then its slot. */
+    /** A reservation is sent as the key of its result, and then its slot. */
     private static final int RESULT_KEY_BYTES = 24;
     private static final int SENT_BYTES = RESULT_KEY_BYTES + Character.BYTES;
     /** The notes on a page of so many bits of positions share a pile. */
     private static final int PAGE_BITS = 16;
     private static final int NOTES_PER_PILE = 1 << 22;
-    /** The claims of so many bits of microseconds share a pile. */
+    /** The reservations of so many bits of microseconds share a pile. */
     private static final int PERIOD_BITS = 20;
-    private static final int CLAIMS_PER_PILE = 1 << 17;
+    private static final int RESERVATIONS_PER_PILE = 1 << 17;
     private static final int MAX_NAMED = 100;
     /** A note is a position above one of the three kinds below. */
     private static final int NOTE_BITS = 2;
     private static final int KEYED = 0;
-    private static final int CLAIMED = 1;
+    private static final int RESERVED = 1;
     private static final int TAKEN_BACK = 2;
 
     private final long retainedAfter;
     private final Piles notes;
-    private final Piles claims;
+    private final Piles reservations;
     private long keyed;
     private int named;
 
@@ -62,30 +62,30 @@ final class KeyCheck implements AutoCloseable {
         this.retainedAfter = retainedAfter;
         notes = new Piles(scratch, Long.BYTES, NOTES_PER_PILE,
                 note -> note.getLong(note.position()) >>> (NOTE_BITS + PAGE_BITS));
-        claims = new Piles(scratch.resolveSibling(scratch.getFileName() + "-claims"), SENT_BYTES, CLAIMS_PER_PILE,
-                claim -> claim.getLong(claim.position()) >>> PERIOD_BITS);
+        reservations = new Piles(scratch.resolveSibling(scratch.getFileName() + "-claims"), SENT_BYTES, RESERVATIONS_PER_PILE,
+                reservation -> reservation.getLong(reservation.position()) >>> PERIOD_BITS);
     }
 
     /**
-     * Makes a parcel of each claim that a shard owns: the key of the result that it allows, for the executing shard.
+     * Makes a parcel of each reservation that a shard owns: the key of the result that it allows, for the executing shard.
      * One whose row is its result on this shard is struck off at once.
      */
     RowParcels.Packer packer(int shard, SlotMap slots) {
         return (key, value) -> {
             int slot = RowKeys.slotOf(key);
             if (slot != KeyHash.UNKNOWN_SLOT && slots.shardOf(slot) != shard) return null;
-            ClaimRow row = ClaimRow.CODEC.decode(value);
-            Claim claim = row.claim();
-            if (claim.shard() == shard && row.position() > 0) {
-                note(row.position(), CLAIMED);
+            ReservationRow row = ReservationRow.CODEC.decode(value);
+            KeyReservation reservation = row.reservation();
+            if (reservation.shard() == shard && row.position() > 0) {
+                note(row.position(), RESERVED);
                 return null;
             }
-            return new RowParcels.Parcel(claim.shard(), ByteBuffer.allocate(SENT_BYTES)
-                    .put(RowKeys.result(claim.time(), RowKeys.digestOf(key))).putChar((char) slot).array());
+            return new RowParcels.Parcel(reservation.shard(), ByteBuffer.allocate(SENT_BYTES)
+                    .put(RowKeys.result(reservation.time(), RowKeys.digestOf(key))).putChar((char) slot).array());
         };
     }
 
-    /** Shown each of the shard's records, before any claim arrives. */
+    /** Shown each of the shard's records, before any reservation arrives. */
     void observe(long position, long time, Cause cause) {
         if (!needsKey(cause) || time <= retainedAfter) return;
         note(position, KEYED);
@@ -106,28 +106,28 @@ final class KeyCheck implements AutoCloseable {
         return keyed;
     }
 
-    /** Takes parcels of claims, one after another. Several threads may call it. */
+    /** Takes parcels of reservations, one after another. Several threads may call it. */
     void add(byte[] parcels) {
         for (ByteBuffer in = ByteBuffer.wrap(parcels); in.hasRemaining();)
-            claims.add(in);
+            reservations.add(in);
     }
 
-    /** Gives the claims that have been added, for {@link #match}, with those of about the same time together. */
-    void forEachPileOfClaims(Consumer<byte[]> visitor) {
-        claims.forEachPile(pile -> {
+    /** Gives the reservations that have been added, for {@link #match}, with those of about the same time together. */
+    void forEachPileOfReservations(Consumer<byte[]> visitor) {
+        reservations.forEachPile(pile -> {
             var parcels = new ByteArrayOutputStream();
-            pile.forEach(claim -> parcels.write(claim.array(), claim.arrayOffset() + claim.position(), SENT_BYTES));
+            pile.forEach(reservation -> parcels.write(reservation.array(), reservation.arrayOffset() + reservation.position(), SENT_BYTES));
             visitor.accept(parcels.toByteArray());
         });
     }
 
-    /** Strikes off the transactions that these claims led to. */
+    /** Strikes off the transactions that these reservations led to. */
     void match(StoreReader view, byte[] resultKeys) {
         long[] positions = IntStream.range(0, resultKeys.length / SENT_BYTES)
                 .mapToObj(i -> Arrays.copyOfRange(resultKeys, i * SENT_BYTES, (i + 1) * SENT_BYTES))
-                .sorted(Arrays::compareUnsigned).mapToLong(claim -> positionOf(view, claim)).toArray();
+                .sorted(Arrays::compareUnsigned).mapToLong(reservation -> positionOf(view, reservation)).toArray();
         for (long position : positions) {
-            if (position > 0 && position <= view.lastPosition()) note(position, CLAIMED);
+            if (position > 0 && position <= view.lastPosition()) note(position, RESERVED);
         }
     }
 
@@ -136,8 +136,8 @@ final class KeyCheck implements AutoCloseable {
         note(position, TAKEN_BACK);
     }
 
-    /** Gives the positions that no claim has led to, a page at a time. */
-    void forEachUnclaimed(Consumer<long[]> visitor) {
+    /** Gives the positions that no reservation has led to, a page at a time. */
+    void forEachUnreserved(Consumer<long[]> visitor) {
         notes.forEachPile(pile -> {
             Map<Long, BitSet> pages = new TreeMap<>();
             pile.forEach(bytes -> {
@@ -146,22 +146,22 @@ final class KeyCheck implements AutoCloseable {
                         .set((int) note & ((1 << (NOTE_BITS + PAGE_BITS)) - 1));
             });
             pages.forEach((page, known) -> {
-                long[] left = known.stream().filter(bit -> isUnclaimed(known, bit))
+                long[] left = known.stream().filter(bit -> isUnreserved(known, bit))
                         .mapToLong(bit -> page << PAGE_BITS | bit >>> NOTE_BITS).distinct().toArray();
                 if (left.length > 0 && named < MAX_NAMED) visitor.accept(left);
             });
         });
     }
 
-    private static boolean isUnclaimed(BitSet known, int bit) {
+    private static boolean isUnreserved(BitSet known, int bit) {
         int note = bit & ((1 << NOTE_BITS) - 1);
-        return note == TAKEN_BACK || (note == KEYED && !known.get(bit - note + CLAIMED));
+        return note == TAKEN_BACK || (note == KEYED && !known.get(bit - note + RESERVED));
     }
 
     /** Leaves out what is no later than a time, since those keys may have expired while the check ran. */
-    void name(StoreReader view, long[] unclaimed, long stillRetainedAfter, Findings findings) {
+    void name(StoreReader view, long[] unreserved, long stillRetainedAfter, Findings findings) {
         long floor = new Catalogue(view).floor();
-        List<Recorded> left = LongStream.of(unclaimed).filter(position -> position > floor)
+        List<Recorded> left = LongStream.of(unreserved).filter(position -> position > floor)
                 .mapToObj(position -> JournalReader.recordAt(view, findings.shard(), position))
                 .filter(Objects::nonNull).filter(recorded -> recorded.time() > stillRetainedAfter)
                 .limit(MAX_NAMED - named).toList();
@@ -170,15 +170,15 @@ final class KeyCheck implements AutoCloseable {
                 "is not the result of any key, so it may be a key's second payment"));
     }
 
-    /** That of the transaction that a claim led to on this shard, or 0. */
-    private static long positionOf(StoreReader view, byte[] claim) {
-        byte[] key = Arrays.copyOf(claim, RESULT_KEY_BYTES);
-        ByteBuffer sent = ByteBuffer.wrap(claim);
+    /** That of the transaction that a reservation led to on this shard, or 0. */
+    private static long positionOf(StoreReader view, byte[] reservation) {
+        byte[] key = Arrays.copyOf(reservation, RESULT_KEY_BYTES);
+        ByteBuffer sent = ByteBuffer.wrap(reservation);
         KeyHash hash = new KeyHash(sent.getChar(RESULT_KEY_BYTES), RowKeys.digestOf(key));
         byte[] stored = view.get(Table.RESULTS, key);
         if (stored != null) return RESULT.decode(stored).position();
         byte[] row = view.get(Table.CLAIMS, RowKeys.key(hash));
-        return row == null ? 0 : ClaimRow.CODEC.decode(row).positionFor(sent.getLong());
+        return row == null ? 0 : ReservationRow.CODEC.decode(row).positionFor(sent.getLong());
     }
 
     private void note(long position, int note) {
@@ -188,6 +188,6 @@ final class KeyCheck implements AutoCloseable {
     @Override
     public void close() {
         notes.close();
-        claims.close();
+        reservations.close();
     }
 }

@@ -22,19 +22,19 @@ sealed interface Question {
     record Poll(long job, int shard) implements Question {}
 
     /**
-     * Has a replica begin to send its claims to the shards that they name, and asks for its progress.
+     * Has a replica begin to send its reservations to the shards that they name, and asks for its progress.
      *
      * @param checkers for each shard, the node whose replica takes them
      */
     @Tag(4)
-    record SendClaims(long job, int shard, SlotMap slots, List<Integer> checkers) implements Question {}
+    record SendReservations(long job, int shard, SlotMap slots, List<Integer> checkers) implements Question {}
 
-    /** Delivers claims, as the keys of their results one after another. Progress answers it. */
+    /** Delivers reservations, as the keys of their results one after another. Progress answers it. */
     @Tag(5)
-    record Claims(long job, int shard, byte[] resultKeys) implements Question {}
+    record Reservations(long job, int shard, byte[] resultKeys) implements Question {}
 
     /**
-     * Says that every claim has been delivered. The final progress answers it.
+     * Says that every reservation has been delivered. The final progress answers it.
      *
      * @param keyHorizon the latest of all shards'
      */

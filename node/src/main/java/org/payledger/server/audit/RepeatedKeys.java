@@ -8,14 +8,14 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.payledger.codec.Codec;
 import org.payledger.ledger.model.Digest;
-import org.payledger.ledger.shard.keys.ClaimRow;
+import org.payledger.ledger.shard.keys.ReservationRow;
 import org.payledger.ledger.shard.keys.KeyResult;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.Table;
 
 /**
- * Finds transactions that share a key, with no regard to claims. A mending may give a key claims in several slots, since not
- * every result tells its key's tag, and each of two payments can then have a claim that leads to it. So every shard sends each
+ * Finds transactions that share a key, with no regard to reservations. A mending may give a key reservations in several slots, since not
+ * every result tells its key's tag, and each of two payments can then have a reservation that leads to it. So every shard sends each
  * of its results to the shard that the key's digest picks, and this holds one shard's share. It compares one of its
  * {@link Piles} at a time. Any thread may use it.
  */
@@ -26,9 +26,9 @@ final class RepeatedKeys implements AutoCloseable {
     private static final int USES_IN_MEMORY = 1 << 17;
 
     /** A transaction, and the key that made it. */
-    record Use(Digest key, long claimTime, int shard, long position) {
+    record Use(Digest key, long reservationTime, int shard, long position) {
         private byte[] bytes() {
-            return ByteBuffer.allocate(USE_BYTES).putLong(key.high()).putLong(key.low()).putLong(claimTime)
+            return ByteBuffer.allocate(USE_BYTES).putLong(key.high()).putLong(key.low()).putLong(reservationTime)
                     .putChar((char) shard)
                     .putLong(position).array();
         }
@@ -59,8 +59,8 @@ final class RepeatedKeys implements AutoCloseable {
             return new Use(RowKeys.digestOf(key), ByteBuffer.wrap(key).getLong(), shard,
                     RESULT.decode(value).position());
         }
-        ClaimRow row = ClaimRow.CODEC.decode(value);
-        return new Use(RowKeys.digestOf(key), row.claim().time(), row.claim().shard(), row.position());
+        ReservationRow row = ReservationRow.CODEC.decode(value);
+        return new Use(RowKeys.digestOf(key), row.reservation().time(), row.reservation().shard(), row.position());
     }
 
     /** Takes parcels, one after another. */
@@ -69,19 +69,19 @@ final class RepeatedKeys implements AutoCloseable {
             uses.add(in);
     }
 
-    /** Gives the older of any two uses of one key. It leaves out those claimed up to a time, since the key may have expired. */
+    /** Gives the older of any two uses of one key. It leaves out those reserved up to a time, since the key may have expired. */
     void find(long horizon, Consumer<Use> repeated) {
         uses.forEachPile(pile -> {
             Map<Digest, Use> latest = new HashMap<>();
             pile.forEach(bytes -> {
                 Use use = Use.read(bytes);
-                if (use.claimTime > horizon) latest.merge(use.key, use, (one, other) -> later(one, other, repeated));
+                if (use.reservationTime > horizon) latest.merge(use.key, use, (one, other) -> later(one, other, repeated));
             });
         });
     }
 
     private static Use later(Use one, Use other, Consumer<Use> repeated) {
-        if (one.claimTime > other.claimTime) return later(other, one, repeated);
+        if (one.reservationTime > other.reservationTime) return later(other, one, repeated);
         if (one.shard != other.shard || one.position != other.position) repeated.accept(one);
         return other;
     }

@@ -14,7 +14,7 @@ import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.RecordHead;
 import org.payledger.ledger.model.Recorded;
-import org.payledger.ledger.shard.keys.ClaimRow;
+import org.payledger.ledger.shard.keys.ReservationRow;
 import org.payledger.ledger.shard.keys.KeyResult;
 import org.payledger.ledger.shard.state.Catalogue;
 import org.payledger.ledger.shard.state.Header;
@@ -63,7 +63,7 @@ final class ResultCheck {
         retainedAfter = retainedAfter(view, rules);
     }
 
-    /** No key has expired whose claim or transaction is later than this. */
+    /** No key has expired whose reservation or transaction is later than this. */
     static long retainedAfter(StoreReader view, LedgerRules rules) {
         return Header.keyHorizon(view, rules) + rules.windowMicros();
     }
@@ -142,7 +142,7 @@ final class ResultCheck {
 
     private static long positionIn(Table table, byte[] row) {
         try {
-            return table == Table.CLAIMS ? ClaimRow.CODEC.decode(row).position() : RESULTS.decode(row).position();
+            return table == Table.CLAIMS ? ReservationRow.CODEC.decode(row).position() : RESULTS.decode(row).position();
         } catch (MalformedException _) {
             return 0;
         }

@@ -31,13 +31,13 @@ public final class RowProof implements Proof.Check, Findings.Subjects {
     private final Findings findings;
     private final WrongRows found;
     private final LedgerRules rules;
-    private final ClaimCheck claims;
+    private final ReservationCheck reservations;
     private final long mostBytes;
     private @Nullable Queue<Stage> stages;
 
     public RowProof(int node, int shard, LedgerRules rules, SlotMap slots, WrongRows found, int neighbours) {
         mostBytes = Math.min(Pass.URGENT_BYTES, Pass.NODE_BYTES / Math.max(1, neighbours));
-        claims = new ClaimCheck(rules, slot -> slots.shardOf(slot) == shard, found);
+        reservations = new ReservationCheck(rules, slot -> slots.shardOf(slot) == shard, found);
         this.found = found;
         this.rules = rules;
         findings = new Findings(node, shard, new Ids(rules), this);
@@ -61,7 +61,7 @@ public final class RowProof implements Proof.Check, Findings.Subjects {
         var pass = new Pass(findings, new Rights(null, findings, true), _ -> true,
                 new Sample(0, 0, view.lastPosition()), mostBytes,
                 null, results::observe);
-        return new ArrayDeque<>(List.of(pass::advance, results::advance, claims::advance));
+        return new ArrayDeque<>(List.of(pass::advance, results::advance, reservations::advance));
     }
 
     @Override

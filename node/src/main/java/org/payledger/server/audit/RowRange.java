@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.codec.MalformedException;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.LedgerRules;
-import org.payledger.ledger.shard.keys.ClaimRow;
+import org.payledger.ledger.shard.keys.ReservationRow;
 import org.payledger.ledger.shard.keys.EarlierUses;
 import org.payledger.ledger.shard.state.Catalogue;
 import org.payledger.ledger.shard.state.Header;
@@ -96,7 +96,7 @@ record RowRange(Table table, byte[] from, byte @Nullable [] before) {
         if (!table.expires()) return false;
         try {
             long time = switch (table) {
-                case CLAIMS -> ClaimRow.CODEC.decode(value).claim().time();
+                case CLAIMS -> ReservationRow.CODEC.decode(value).reservation().time();
                 case KEY_FINDINGS -> EarlierUses.Finding.CODEC.decode(value).since();
                 default -> ByteBuffer.wrap(key).getLong();
             };

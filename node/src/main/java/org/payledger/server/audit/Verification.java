@@ -175,7 +175,7 @@ final class Verification {
         }
         if (!areInPlace(owners, shards)) throw moving;
         List<Integer> nodes = checkers.stream().map(Replica::node).toList();
-        completeAll(checkers, replica -> new Question.SendClaims(job, replica.shard(), owners, nodes));
+        completeAll(checkers, replica -> new Question.SendReservations(job, replica.shard(), owners, nodes));
         if (!site.settledSlots().equals(slots)) throw moving;
         if (progress.values().stream().anyMatch(state -> state.mended() != null)) {
             completeAll(checkers, replica -> new Question.SendResults(job, replica.shard(), nodes));

@@ -248,14 +248,14 @@ public record ClusterStatus(String version, int clusterVersion, int node, long m
                 .flatMap(report -> report.replicaOf(shard)).orElse(null);
         List<Integer> voters = leading == null ? null : leading.voters();
         if (voters == null || !holders.containsAll(voters)) return List.of();
-        List<Integer> benched = Optional.ofNullable(leading).map(NodeReport.Replica::benched).orElse(List.of());
+        List<Integer> deactivated = Optional.ofNullable(leading).map(NodeReport.Replica::deactivated).orElse(List.of());
         Map<Integer, NodeReport.Replica> chosen = new TreeMap<>();
         // The leader may be the one that stops, so the others must hear each other too. Of two that do not, the first counts.
         // A node with a problem, such as an expired certificate, comes last, since that is the one to stop.
         Comparator<Integer> troubledLast = Comparator
                 .comparing(voter -> reports.containsKey(voter) && !reports.get(voter).problems().isEmpty());
         Stream.concat(Stream.ofNullable(leader), voters.stream().sorted(troubledLast)).distinct()
-                .filter(voter -> voters.contains(voter) && !benched.contains(voter))
+                .filter(voter -> voters.contains(voter) && !deactivated.contains(voter))
                 .forEach(voter -> Optional.ofNullable(reports.get(voter)).filter(NodeReport::ready)
                         .flatMap(report -> report.replicaOf(shard))
                         .filter(replica -> replica.isCaughtUp() && replica.problem() == null)

@@ -4,7 +4,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * An <b>era</b> is a million versions of the cluster map. Each forced quorum of shard 0 begins one, since the lost nodes may return
- * with maps that must pass for no later one. It is numbered by the second of the order, so it also outranks the era of an earlier
+ * with maps that must pass for no later one. It is numbered by the second of the force request, so it also outranks the era of an earlier
  * survivor that nobody has heard from, however often that one was forced.
  */
 public final class Era {
@@ -17,7 +17,7 @@ public final class Era {
 
     private Era() {}
 
-    public static long ofOrder(int forcedQuorums, long dateMicros) {
+    public static long ofForceRequest(int forcedQuorums, long dateMicros) {
         return Math.max(forcedQuorums * PER_FORCED_QUORUM, TimeUnit.MICROSECONDS.toSeconds(dateMicros));
     }
 

@@ -35,11 +35,11 @@ public final class Inquests implements Survivor.Examiner {
     @Tag(192)
     record Appear() implements Summons {}
 
-    /** Answered by the shard's copy that has this order, or with order 0 by its leader. */
+    /** Answered by the shard's copy that has this force request, or with force request 0 by its leader. */
     @Tag(193)
-    record Answer(int shard, long order, Access access, byte[] frame) implements Summons {}
+    record Answer(int shard, long forceRequest, Access access, byte[] frame) implements Summons {}
 
-    /** @param candidacy present while the replica is a copy whose order is being checked */
+    /** @param candidacy present while the replica is a copy whose force request is being checked */
     record Stance(int shard, int node, boolean leads, @Nullable Candidacy candidacy) {
         boolean speaks() {
             return leads || candidacy != null;
@@ -54,7 +54,7 @@ public final class Inquests implements Survivor.Examiner {
     private final ClusterContext node;
     private final Network network;
     private final Hosts hosts;
-    private final Map<Integer, OrderHearing> open = new ConcurrentHashMap<>();
+    private final Map<Integer, ForceRequestHearing> open = new ConcurrentHashMap<>();
     private @Nullable CompletableFuture<Panel> survey;
 
     public Inquests(ClusterContext node, Network network, Hosts hosts) {
@@ -65,7 +65,7 @@ public final class Inquests implements Survivor.Examiner {
 
     /** Starts to answer, once the node's replicas have been opened. */
     public void serve() {
-        network.serve(Service.ORDERS, (_, request, responder) -> {
+        network.serve(Service.FORCE_REQUESTS, (_, request, responder) -> {
             switch (Codec.of(Summons.class).decode(request)) {
                 case Appear _ -> responder.reply(Codec.of(Stances.class).encode(stances()));
                 case Answer asked -> answer(asked, responder);
@@ -75,18 +75,18 @@ public final class Inquests implements Survivor.Examiner {
 
     @Override
     public Examination examine(Survivor survivor) {
-        return new OrderHearing(node, this, survivor);
+        return new ForceRequestHearing(node, this, survivor);
     }
 
-    void enter(int shard, OrderHearing hearing) {
+    void enter(int shard, ForceRequestHearing hearing) {
         open.put(shard, hearing);
     }
 
-    void withdraw(OrderHearing hearing) {
+    void withdraw(ForceRequestHearing hearing) {
         open.values().remove(hearing);
     }
 
-    /** Finds out who speaks for each shard. The orders of this node's replicas share one round of calls. */
+    /** Finds out who speaks for each shard. The force requests of this node's replicas share one round of calls. */
     CompletableFuture<Panel> survey() {
         if (survey == null || survey.isDone()) {
             ClusterMap map = node.map();
@@ -103,8 +103,8 @@ public final class Inquests implements Survivor.Examiner {
     }
 
     CompletableFuture<byte[]> ask(Stance speaker, Access access, byte[] frame) {
-        long order = speaker.candidacy == null ? 0 : speaker.candidacy.order();
-        return call(speaker.node, new Answer(speaker.shard, order, access, frame), ANSWER_MILLIS).exceptionally(_ -> {
+        long forceRequest = speaker.candidacy == null ? 0 : speaker.candidacy.forceRequest();
+        return call(speaker.node, new Answer(speaker.shard, forceRequest, access, frame), ANSWER_MILLIS).exceptionally(_ -> {
             throw new Unavailable("node " + speaker.node + " has not answered for shard " + speaker.shard
                     + ". Put right what `payledger status` says of that shard", false);
         });
@@ -118,7 +118,7 @@ public final class Inquests implements Survivor.Examiner {
     }
 
     private CompletableFuture<byte[]> call(int other, Summons summons, long timeoutMillis) {
-        return network.call(other, Service.ORDERS, Lane.CONTROL, Codec.of(Summons.class).encode(summons),
+        return network.call(other, Service.FORCE_REQUESTS, Lane.CONTROL, Codec.of(Summons.class).encode(summons),
                 timeoutMillis);
     }
 
@@ -132,15 +132,15 @@ public final class Inquests implements Survivor.Examiner {
     private Stances stances() {
         return new Stances(node.self(), hosts.all().stream().map(host -> {
             boolean leads = host.leads();
-            OrderHearing hearing = open.get(host.number());
+            ForceRequestHearing hearing = open.get(host.number());
             return new Stance(host.number(), node.self(), leads, leads || hearing == null ? null : hearing.candidacy());
         }).toList());
     }
 
     private void answer(Answer asked, Network.Responder responder) {
         ShardHost host = hosts.get(asked.shard);
-        OrderHearing hearing = open.get(asked.shard);
-        if (asked.order == 0 && host != null && !node.maps().awaitsVersion()) {
+        ForceRequestHearing hearing = open.get(asked.shard);
+        if (asked.forceRequest == 0 && host != null && !node.maps().awaitsVersion()) {
             host.submit(asked.access, new Frame(0, asked.frame), new Caller() {
                 @Override
                 public void reply(byte[] frame) {
@@ -152,7 +152,7 @@ public final class Inquests implements Survivor.Examiner {
                     responder.refuse(why.name());
                 }
             });
-        } else if (hearing != null && hearing.candidacy().order() == asked.order) {
+        } else if (hearing != null && hearing.candidacy().forceRequest() == asked.forceRequest) {
             hearing.survivor.read(asked.frame).whenComplete((replies, failure) -> {
                 if (failure == null) responder.reply(replies);
                 else

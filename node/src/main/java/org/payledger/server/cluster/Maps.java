@@ -38,8 +38,8 @@ public final class Maps {
     private final AtomicInteger clusterVersion;
     private final AtomicLong registeredVersion = new AtomicLong();
     private volatile @Nullable Member self;
-    private volatile LongSupplier order = () -> Era.FIRST;
-    /** The orders after which the register was last read, and after which the map was last recovered. */
+    private volatile LongSupplier forceRequest = () -> Era.FIRST;
+    /** The force requests after which the register was last read, and after which the map was last recovered. */
     private volatile long readAfter;
     private volatile long recoveredAfter;
     private volatile long recoveredVersion;
@@ -85,7 +85,7 @@ public final class Maps {
     public synchronized void finalizeAhead(NodeDirectory directory) throws IOException {
         int newest = ClusterVersions.THIS_RELEASE.newest();
         Disk.replace(directory.finalized(), new byte[]{(byte) newest});
-        if (!isFinalized()) LOG.warn("An order to force a quorum finalizes the upgrade to cluster version {}", newest);
+        if (!isFinalized()) LOG.warn("A request to force a quorum finalizes the upgrade to cluster version {}", newest);
         raiseTo(newest);
     }
 
@@ -98,7 +98,7 @@ public final class Maps {
         return ConfigFiles.read(file, ClusterMap.FIRST_FORMAT, ClusterMap.FORMAT, ClusterMap.class);
     }
 
-    /** A map as an order to force a quorum carries it. */
+    /** A map as a request to force a quorum carries it. */
     public static String text(ClusterMap map) {
         return ConfigFiles.MAPPER.writeValueAsString(map);
     }
@@ -173,26 +173,26 @@ public final class Maps {
         listeners.add(listener);
     }
 
-    /** Names the {@link Era} of shard 0's latest order while this node is its only voter, and otherwise the first. */
+    /** Names the {@link Era} of shard 0's latest force request while this node is its only voter, and otherwise the first. */
     public void overruleAfter(LongSupplier era) {
-        order = era;
+        forceRequest = era;
     }
 
     /** Whether the register still holds a map from before this node's forced quorum, by which no other node may act. */
     public boolean isRegisterOverruled() {
-        long era = order.getAsLong();
+        long era = forceRequest.getAsLong();
         long registered = registeredVersion.get();
         return era != Era.FIRST && (recoveredAfter == era ? registered < recoveredVersion : Era.of(registered) != era);
     }
 
     /** Whether this node's forced quorum still waits for the {@link MapRecovery}, so that the map must not change. */
     boolean isRecovering() {
-        return isRegisterOverruled() && recoveredAfter != order.getAsLong();
+        return isRegisterOverruled() && recoveredAfter != forceRequest.getAsLong();
     }
 
     /** Whether shard 0 may have given up slots that neither its forced replica nor this map remembers. */
     public boolean areSlotsInDoubt() {
-        return isRecovering() && (readAfter != order.getAsLong() || !current().areSlotsEven());
+        return isRecovering() && (readAfter != forceRequest.getAsLong() || !current().areSlotsEven());
     }
 
     /**
@@ -200,7 +200,7 @@ public final class Maps {
      * bring back.
      */
     boolean recovered(ClusterMap map) {
-        long era = order.getAsLong();
+        long era = forceRequest.getAsLong();
         if (era == Era.FIRST || current().version() != map.version()) return false;
         ClusterMap first = map.beginning(era);
         offer(first);
@@ -217,7 +217,7 @@ public final class Maps {
                 throw new Unavailable("a forced quorum has overruled this node's cluster map", false);
             registeredVersion.accumulateAndGet(map.version(), Math::max);
         }
-        readAfter = order.getAsLong();
+        readAfter = forceRequest.getAsLong();
         if (!isRegisterOverruled()) whole = true;
         return current();
     }

@@ -154,7 +154,7 @@ public final class NodeReconciler {
     }
 
     private CompletableFuture<?> sweep() {
-        if (listed) return openOrdered().thenRun(this::openLeftovers).thenCompose(_ -> leftovers.sweep());
+        if (listed) return openForForceRequest().thenRun(this::openLeftovers).thenCompose(_ -> leftovers.sweep());
         return loop.offload(Workers.BACKGROUND, directory::shardsHeld).thenAccept(shards -> {
             listed = true;
             shards.forEach(leftovers::hold);
@@ -162,7 +162,7 @@ public final class NodeReconciler {
         });
     }
 
-    /** A founder that has restarted does not wait for shard 0 again, which may be waiting for an order that needs the new shard. */
+    /** A founder that has restarted does not wait for shard 0 again, which may be waiting for a force request that needs the new shard. */
     private CompletableFuture<Void> reopenFounded() {
         return allOf(foundingAtStart.stream()
                 .map(shard -> loop.offload(Workers.BACKGROUND, () -> Consensus.hasLog(directory.consensus(), shard))
@@ -173,7 +173,7 @@ public final class NodeReconciler {
     }
 
     /**
-     * A replica that the map has elsewhere may still be a voter, or the last copy, and an order needs its word. So it runs until
+     * A replica that the map has elsewhere may still be a voter, or the last copy, and a force request needs its word. So it runs until
      * it is deleted.
      */
     private void openLeftovers() {
@@ -184,16 +184,16 @@ public final class NodeReconciler {
     }
 
     /** A new shard whose nodes are all lost can be forced to begin on one that it is meant to move to. */
-    private CompletableFuture<Void> openOrdered() {
+    private CompletableFuture<Void> openForForceRequest() {
         ClusterMap map = node.map();
         List<Integer> unopened = map.newShardsFor(node.self()).stream().filter(shard -> hosts.get(shard) == null)
                 .toList();
         if (unopened.isEmpty()) return DONE;
         return loop
                 .offload(Workers.BACKGROUND,
-                        () -> unopened.stream().filter(shard -> Consensus.hasOrder(directory.consensus(), shard))
+                        () -> unopened.stream().filter(shard -> Consensus.hasForceRequest(directory.consensus(), shard))
                                 .toList())
-                .thenAccept(ordered -> ordered.forEach(this::open));
+                .thenAccept(requested -> requested.forEach(this::open));
     }
 
     /**
@@ -237,7 +237,7 @@ public final class NodeReconciler {
         }
     }
 
-    /** A founding that was under way may find that an order has opened the replica. */
+    /** A founding that was under way may find that a force request has opened the replica. */
     private void open(int shard) {
         if (hosts.get(shard) != null) return;
         ClusterMap map = node.map();

@@ -91,13 +91,13 @@ public record NodeReport(int node, String version, ClusterVersions supports, boo
      * One replica on the node.
      *
      * @param voters as of the last entry that it has applied
-     * @param benched those that count for no majority. One that is out of reach does not know it, so go by the leader's
+     * @param deactivated those that count for no majority. One that is out of reach does not know it, so go by the leader's
      * @param unheard those that did not answer this node's last ping
      */
     public record Replica(int shard, Phase phase, long appliedIndex, long diskBytes, @Nullable String problem,
             @Since(value = 5, ignorable = true) @Nullable List<Integer> voters,
             @Since(value = 5, ignorable = true) @Nullable Integer forcedQuorums,
-            @Since(value = 6, ignorable = true) @Nullable List<Integer> benched,
+            @Since(value = 6, ignorable = true) @Nullable List<Integer> deactivated,
             @Since(value = 6, ignorable = true) @Nullable List<Integer> unheard) {
         /** How the problem begins of a replica that has the votes to be elected, but cannot read the archive. */
         public static final String WAITS_FOR_ARCHIVE = "it waits for the archive";
@@ -108,7 +108,7 @@ public record NodeReport(int node, String version, ClusterVersions supports, boo
         public Replica asUncomparedCopy() {
             if (!isCaughtUp()) return this;
             return new Replica(shard, leads() ? phase : Phase.CATCHING_UP, appliedIndex, diskBytes,
-                    requireNonNullElse(problem, UNCOMPARED), voters, forcedQuorums, benched, unheard);
+                    requireNonNullElse(problem, UNCOMPARED), voters, forcedQuorums, deactivated, unheard);
         }
 
         boolean awaitsComparison() {

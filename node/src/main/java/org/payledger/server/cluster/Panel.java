@@ -40,20 +40,20 @@ record Panel(Vouchers vouchers, List<Stance> replicas) {
                 .filter(shard -> shard != own && !present.contains(shard)).boxed().toList();
     }
 
-    /** What becomes of an order while nobody speaks for these shards. */
+    /** What becomes of a force request while nobody speaks for these shards. */
     Examination.Ruling without(List<Integer> absent) {
         List<Integer> silent = absent.stream()
                 .filter(shard -> replicas.stream().noneMatch(replica -> replica.shard() == shard)).toList();
         if (silent.isEmpty()) {
             return new Examination.Wait("every shard must answer, and the shards " + absent
-                    + " have no leader. Start their nodes, or give the order for them too");
+                    + " have no leader. Start their nodes, or give the force request for them too");
         }
         ClusterMap map = vouchers.map();
         return new Examination.Decline("every shard must answer, and no replica of shard "
                 + silent.stream().map(String::valueOf).collect(Collectors.joining(" or ")) + " does. "
                 + (silent.stream().noneMatch(shard -> shard < map.placements().size() && map.isNew(shard))
-                        ? "Start its nodes and give the order again, or restore a backup if no copy is left"
-                        : "Start every node, the lost ones on empty disks, and give the order again"),
+                        ? "Start its nodes and give the force request again, or restore a backup if no copy is left"
+                        : "Start every node, the lost ones on empty disks, and give the force request again"),
                 false);
     }
 }

@@ -65,7 +65,7 @@ public record StopCheck(boolean safe, List<Integer> nodes, List<String> reasons)
         } else if (staying.size() < needed) {
             why = "only " + staying.size() + " would be left";
         } else {
-            why = "the nodes " + unfit + " are down, cut off from another, behind, benched or not yet compared";
+            why = "the nodes " + unfit + " are down, cut off from another, behind, deactivated or not yet compared";
         }
         return Optional
                 .of("Shard " + shard.id() + " needs " + needed + " of the nodes " + voters + ", and " + why + ".");

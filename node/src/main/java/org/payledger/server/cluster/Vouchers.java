@@ -25,7 +25,7 @@ record Vouchers(ClusterMap map, int self, List<NodeReport> reports) {
         if (map.present().stream().filter(node -> node.id() != self && mayHaveFounded(node, placement))
                 .allMatch(node -> answering.contains(node.id())))
             return true;
-        // Those that held shard 0 may be the very nodes whose loss the order is for.
+        // Those that held shard 0 may be the very nodes whose loss the force request is for.
         List<Integer> founders = (placement.holders().isEmpty() ? placement.goal() : placement.holders()).stream()
                 .filter(founder -> !map.placements().getFirst().members().contains(founder)).toList();
         return founders.stream().filter(answering::contains).count() >= Math.min(founders.size(),

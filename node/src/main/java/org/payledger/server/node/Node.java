@@ -273,7 +273,7 @@ public final class Node {
             ReplicaStatus status = host.replica().status();
             return new NodeReport.Replica(host.number(), status.phase(), status.appliedIndex(),
                     host.usage().diskBytes(), host.fitness().problem(), status.members(), status.forcedQuorums(),
-                    status.benched(), cluster.gossip().unheardAmong(status.members()));
+                    status.deactivated(), cluster.gossip().unheardAmong(status.members()));
         }).toList();
     }
 
@@ -324,7 +324,7 @@ public final class Node {
         if (first == null) return Era.FIRST;
         ReplicaStatus status = first.replica().status();
         if (status.forcedQuorums() == 0 || !status.members().equals(List.of(self))) return Era.FIRST;
-        long era = Era.ofOrder(status.forcedQuorums(), first.replica().forcedAtMicros());
+        long era = Era.ofForceRequest(status.forcedQuorums(), first.replica().forcedAtMicros());
         if (status.leader() == self) ledEra = era;
         // A survivor that has been given up reads its rival's register like any other node.
         return status.leader() == self || (ledEra == era && maps.current().era() <= era) ? era : Era.FIRST;

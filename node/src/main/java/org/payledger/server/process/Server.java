@@ -120,7 +120,7 @@ public final class Server implements AutoCloseable {
         NativeLibraries.load(directory.data());
         FirstStates.fetch(directory, config.node(), maps.current(), tuning.indexMemoryBytes());
         keep(remoteFiles);
-        directory.adoptEarlierWitness(config);
+        directory.adoptEarlierFreshnessMarker(config);
         credentials = new Credentials(directory, config);
         CertificateExpiry.addTo(registry, InstantSource.system(), this::expiry);
         ClusterSize.addTo(registry, maps);
@@ -228,8 +228,8 @@ public final class Server implements AutoCloseable {
             FullStop.askPeers(maps, sockets, network);
             keep(FullStop.keepAsking(maps, sockets, network, loops.loops().first()));
         }
-        var consensus = new ConsensusOptions(directory.consensus(), directory.witness(config), tuning.electionTimeout(),
-                ConsensusOptions.BENCH_AFTER,
+        var consensus = new ConsensusOptions(directory.consensus(), directory.freshnessMarker(config), tuning.electionTimeout(),
+                ConsensusOptions.DEACTIVATE_AFTER,
                 tuning.checkpointLogBytes(), LogRoom.on(directory.data()), /* thrifty= */ true, ThisMachine.bootId(),
                 ThisMachine.startedAtNanos());
         return new Node.Environment(loops.loops(), network, directory, maps, chart, consensus,

@@ -208,7 +208,7 @@ record ArchiveCheck(Loop loop, Maps maps, Volumes volumes, Silence silence) {
         });
     }
 
-    /** A replica goes by the dates of orders, which a wrong clock can reverse. So the archive's own order counts first. */
+    /** A replica goes by the dates of force requests, which a wrong clock can reverse. So the archive's own order counts first. */
     CompletableFuture<Need> needOf(ShardHost host, LastState state, ArchiveTerms terms) {
         return loop.offload(Loop.Workers.URGENT, state::isGivenUp).thenCompose(givenUp -> needOf(host, state, terms,
                 givenUp && !host.replica().appliedLog().history().equals(state.end().history())));

@@ -1,11 +1,11 @@
 package org.payledger.server.shipping;
 
 import org.jspecify.annotations.Nullable;
-import org.payledger.consensus.ForceOrder;
+import org.payledger.consensus.ForceRequest;
 import org.payledger.server.config.ConfigFiles;
 
 /**
- * What the operator has said of the archive, with an order to force a quorum.
+ * What the operator has said of the archive, with a request to force a quorum.
  *
  * @param location the present archive, or {@link #NONE} to do without. Terms that lack it are refused, since the cluster map and
  *     the survivor may both have missed a change of the archive
@@ -22,13 +22,13 @@ public record ArchiveTerms(@Nullable String location, @Nullable Preference prefe
     public static final String UNNAMED = "Name the cluster's present archive with `--archive LOCATION`, or give"
             + " `--archive none` if it has none";
 
-    static ArchiveTerms of(ForceOrder order) {
-        return order.terms() == null
+    static ArchiveTerms of(ForceRequest forceRequest) {
+        return forceRequest.terms() == null
                 ? new ArchiveTerms(null, null)
-                : ConfigFiles.MAPPER.readValue(order.terms(), ArchiveTerms.class);
+                : ConfigFiles.MAPPER.readValue(forceRequest.terms(), ArchiveTerms.class);
     }
 
-    /** As an order carries them. */
+    /** As a force request carries them. */
     public String text() {
         return ConfigFiles.MAPPER.writeValueAsString(this);
     }

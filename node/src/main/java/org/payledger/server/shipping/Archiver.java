@@ -317,7 +317,7 @@ public final class Archiver implements AutoCloseable {
         probing = true;
         current.write(_ -> {
             current.noteFormer();
-            current.reclaim();
+            current.fenceAgain();
             current.tryStore();
             return true;
         }).whenComplete((_, failure) -> {

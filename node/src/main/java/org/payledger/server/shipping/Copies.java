@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Carries out {@link CopyRequest}s. The archive holds only committed entries, so a replica that takes its state is like any other
- * that has caught up that far, and an order to force it is judged by the usual rules and the {@link OrderGuard}.
+ * that has caught up that far, and a request to force it is judged by the usual rules and the {@link ForceRequestGuard}.
  */
 final class Copies {
     private static final Logger LOG = LoggerFactory.getLogger(Copies.class);

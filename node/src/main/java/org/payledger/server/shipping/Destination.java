@@ -133,7 +133,7 @@ final class Destination {
     }
 
     /** Overrules a note that the archive was given up, since the cluster has come back. Such a note may even arrive late. It blocks. */
-    boolean reclaim() throws IOException {
+    boolean fenceAgain() throws IOException {
         ClusterMap map = maps.current();
         boolean isDue = settings.isKeptBy(map.archive()) && archive.moveAfter(0)
                 .filter(last -> last.mapVersion() < map.version()
@@ -143,7 +143,7 @@ final class Destination {
         return isDue;
     }
 
-    /** Names the archive before this one, so that a takeover can claim there too. It blocks. */
+    /** Names the archive before this one, so that a takeover can fence there too. It blocks. */
     void noteFormer() throws IOException {
         ArchiveSettings now = settings;
         if (now.former() == null || now.sinceMicros() == null || now.equals(noted)) return;

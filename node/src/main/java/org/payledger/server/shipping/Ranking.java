@@ -9,7 +9,7 @@ import org.payledger.server.archive.Stretch;
 
 /**
  * Decides the {@linkplain Stretch#rank rank} at which a leader ships. A lineage takes the archive over when it has the latest
- * claim, is new to it, or overrules its rivals. Any other does only once they have fallen silent, so replicas that were given up and still run cannot
+ * fence, is new to it, or overrules its rivals. Any other does only once they have fallen silent, so replicas that were given up and still run cannot
  * displace the ones that took their place.
  */
 final class Ranking {
@@ -23,7 +23,7 @@ final class Ranking {
         return !rivals.isEmpty();
     }
 
-    int rankOf(LogMark mark, List<Extent> extents, boolean hasClaim, long nowNanos) {
+    int rankOf(LogMark mark, List<Extent> extents, boolean hasFence, long nowNanos) {
         OptionalInt own = extents.stream().map(Extent::stretch).filter(stretch -> stretch.isInLineageOf(mark))
                 .mapToInt(Stretch::rank).max();
         Stretch present = Stretch.after(mark, own.orElse(-1));
@@ -33,7 +33,7 @@ final class Ranking {
         rivals = above;
         if (above.isEmpty()) return own.orElse(0);
         boolean overrules = above.stream().allMatch(rival -> Stretch.BY_LINEAGE.compare(present, rival.stretch()) > 0);
-        if (own.isPresent() && !hasClaim && !overrules && nowNanos - unchangedSince < SILENCE_NANOS)
+        if (own.isPresent() && !hasFence && !overrules && nowNanos - unchangedSince < SILENCE_NANOS)
             return own.getAsInt();
         rivals = List.of();
         return 1 + above.stream().mapToInt(rival -> rival.stretch().rank()).max().orElseThrow();

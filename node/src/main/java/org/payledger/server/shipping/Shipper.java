@@ -20,7 +20,7 @@ import org.payledger.ledger.model.SlotMap;
 import org.payledger.runtime.Loop;
 import org.payledger.server.archive.Checkpoint;
 import org.payledger.server.archive.Chunk;
-import org.payledger.server.archive.Claims;
+import org.payledger.server.archive.ArchiveFences;
 import org.payledger.server.archive.Coverage;
 import org.payledger.server.archive.Extent;
 import org.payledger.server.archive.ShardArchive;
@@ -41,7 +41,7 @@ final class Shipper {
     /** Where the next chunk goes. Its standing is that at the end of the last. */
     private record Tail(Stretch stretch, long last, long lastHash, Standing standing) {}
 
-    private record Survey(long identity, List<Extent> extents, List<String> revoked, Claims claims) {}
+    private record Survey(long identity, List<Extent> extents, List<String> revoked, ArchiveFences fences) {}
 
     /** @param head null if the archive is no longer the one that was surveyed */
     private record Written(Chunk.@Nullable Head head, Checkpoint.@Nullable Name emptyCheckpoint) {}
@@ -184,10 +184,10 @@ final class Shipper {
         boolean keepsSpares = maps.clusterVersion() >= Chunk.FULL_VERSION;
         return destination
                 .write(found -> new Survey(found, keepsSpares ? archive.surveyToAppend(latest.log()) : archive.survey(),
-                        host.number() == 0 ? destination.archive.revoked() : List.of(), Claims.in(destination.archive)))
+                        host.number() == 0 ? destination.archive.revoked() : List.of(), ArchiveFences.in(destination.archive)))
                 .thenApply(survey -> {
-                    if (!survey.claims.admit(host.number(), latest.log().history()))
-                        throw new Unavailable("another history has claimed the shard", false);
+                    if (!survey.fences.admit(host.number(), latest.log().history()))
+                        throw new Unavailable("another history has fenced the shard", false);
                     survey.extents.stream().map(Extent::damage).filter(Objects::nonNull)
                             .forEach(damage -> LOG.error("The archive's log ends early, since {}", damage));
                     identity = survey.identity;
@@ -196,7 +196,7 @@ final class Shipper {
                     show(survey.extents);
                     surveyedNanos = loop.nanoTime();
                     int rank = ranking.rankOf(latest.log(), survey.extents,
-                            survey.claims.of(host.number()).contains(latest.log().history()), surveyedNanos);
+                            survey.fences.of(host.number()).contains(latest.log().history()), surveyedNanos);
                     Tail kept = tail;
                     tail = kept != null && kept.stretch.isInLineageOf(latest.log()) && kept.stretch.rank() == rank
                             ? kept

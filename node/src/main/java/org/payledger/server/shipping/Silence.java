@@ -40,7 +40,7 @@ final class Silence {
                 + " Repair the network, or stop those nodes and give the command again";
     }
 
-    /** Looks at a shard that has no leader, so that an order need not wait for the whole period. */
+    /** Looks at a shard that has no leader, so that a force request need not wait for the whole period. */
     void watch(ClusterArchive archive, int shard) {
         if (watching.add(shard)) look(archive, shard).whenComplete((_, _) -> watching.remove(shard));
     }

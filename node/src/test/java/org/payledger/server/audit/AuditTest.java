@@ -38,7 +38,7 @@ import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Register;
@@ -86,36 +86,36 @@ class AuditTest {
         rig.close();
     }
 
-    private Recorded submit(String key, Order order) {
-        return ((Outcome.Applied<Recorded>) rig.call(gateway -> gateway.submit(key, order))).value();
+    private Recorded submit(String key, Operation operation) {
+        return ((Outcome.Applied<Recorded>) rig.call(gateway -> gateway.submit(key, operation))).value();
     }
 
-    private Recorded submit(Order order) {
-        return submit("k" + keys++, order);
+    private Recorded submit(Operation operation) {
+        return submit("k" + keys++, operation);
     }
 
-    private static Order payment(String customer) {
-        return new Order.Payment(customer, "m", 100, 3, "USD", NONE);
+    private static Operation payment(String customer) {
+        return new Operation.Payment(customer, "m", 100, 3, "USD", NONE);
     }
 
-    private static Order hold(String customer) {
-        return new Order.Hold(customer, "m", 50, "USD", 600, NONE);
+    private static Operation hold(String customer) {
+        return new Operation.Hold(customer, "m", 50, "USD", 600, NONE);
     }
 
     /** Every kind of record, with rights moving both ways, and a seal after each round. */
     private void trade(int rounds) {
         for (int round = 0; round < rounds; round++) {
             String customer = "c" + random.nextInt(CUSTOMERS);
-            submit(new Order.Transfer("funding:USD", "m", 500, "USD", NONE));
+            submit(new Operation.Transfer("funding:USD", "m", 500, "USD", NONE));
             Recorded paid = submit(payment(customer));
-            Order hold = hold(customer);
-            submit(new Order.Release(submit(hold).id()));
-            submit(new Order.Capture(submit(hold).id(), 40, 0, NONE));
+            Operation hold = hold(customer);
+            submit(new Operation.Release(submit(hold).id()));
+            submit(new Operation.Capture(submit(hold).id(), 40, 0, NONE));
             submit(hold);
-            submit(new Order.Reversal(submit(new Order.Transfer(customer, "m", 7, "USD", NONE)).id(), NONE));
-            submit(new Order.Refund(paid.id(), "", 10, NONE));
+            submit(new Operation.Reversal(submit(new Operation.Transfer(customer, "m", 7, "USD", NONE)).id(), NONE));
+            submit(new Operation.Refund(paid.id(), "", 10, NONE));
             long funds = rig.call(gateway -> gateway.account("m")).orElseThrow().available().longValueExact();
-            submit(new Order.Transfer("m", "funding:USD", funds, "USD", NONE));
+            submit(new Operation.Transfer("m", "funding:USD", funds, "USD", NONE));
             rig.call(gateway -> gateway.notify(paid.id(), new Fact(Fact.Type.DISPUTE_LOST, "d", 60)));
             rig.ledger.skip(Duration.ofSeconds(2));
         }
@@ -219,7 +219,7 @@ class AuditTest {
     @Test
     void sumsBeyond64BitsAreComparedExactly() {
         try (Watch watch = watch(0, homeOf("c0"))) {
-            Order topUp = new Order.Transfer("funding:USD", "c0", Checks.MAX_AMOUNT, "USD", NONE);
+            Operation topUp = new Operation.Transfer("funding:USD", "c0", Checks.MAX_AMOUNT, "USD", NONE);
             rig.call(gateway -> CompletableFuture.allOf(IntStream.range(0, 2100)
                     .mapToObj(i -> gateway.submit("big" + i, topUp)).toArray(CompletableFuture[]::new)));
             round(watch);

@@ -15,7 +15,7 @@ import org.payledger.codec.Exact;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.Store;
@@ -37,7 +37,7 @@ final class BalanceRoundsTest {
                     gateway -> gateway.createAccount(new AccountDefinition(id, AccountKind.CUSTOMER, "USD", 9_000, 0)));
         for (int i = 0; i < 33 * accounts.size(); i++) {
             String key = "k" + i;
-            var transfer = new Order.Transfer(accounts.get(i % 40), accounts.get((i + 1) % 40), 1 + i % 7, "USD",
+            var transfer = new Operation.Transfer(accounts.get(i % 40), accounts.get((i + 1) % 40), 1 + i % 7, "USD",
                     Metadata.NONE);
             rig.call(gateway -> gateway.submit(key, transfer));
         }

@@ -11,7 +11,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.payledger.ledger.gateway.janitor.Evictor;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.Turnover;
@@ -33,14 +33,14 @@ final class ClosingSumsTest extends DamageScript {
 
     @Test
     void theBooksAreRightWhereverAHoldEndsAroundTheEvictionOfItsEra() throws IOException {
-        List<Recorded> holds = Stream.generate(() -> submit(new Order.Hold("c1", "m", 50, "USD", 600, NONE))).limit(3)
+        List<Recorded> holds = Stream.generate(() -> submit(new Operation.Hold("c1", "m", 50, "USD", 600, NONE))).limit(3)
                 .toList();
         Turnover end = seal();
-        submit(new Order.Capture(holds.get(0).id(), 40, 0, NONE));
+        submit(new Operation.Capture(holds.get(0).id(), 40, 0, NONE));
         Era era = freeze(end);
-        submit(new Order.Capture(holds.get(1).id(), 30, 0, NONE));
+        submit(new Operation.Capture(holds.get(1).id(), 30, 0, NONE));
         evict(era);
-        submit(new Order.Release(holds.get(2).id()));
+        submit(new Operation.Release(holds.get(2).id()));
         assertClean();
 
         evict(freeze(seal()));
@@ -54,7 +54,7 @@ final class ClosingSumsTest extends DamageScript {
         byte[] key = RowKeys.account("c1");
         List<byte[]> stale = new ArrayList<>();
         change(0, HOME, store -> stale.add(Objects.requireNonNull(store.get(Table.ACCOUNTS, key))));
-        submit(new Order.Payment("c1", "m", 100, 3, "USD", NONE));
+        submit(new Operation.Payment("c1", "m", 100, 3, "USD", NONE));
         evict(freeze(seal()));
         for (int node = 0; node < 3; node++)
             change(node, HOME, store -> store.put(Table.ACCOUNTS, key, stale.getFirst()));
@@ -67,7 +67,7 @@ final class ClosingSumsTest extends DamageScript {
     @Test
     void anEraWithAnAlteredRecordGetsNoClosingSums() throws IOException {
         evict(freeze(seal()));
-        Recorded paid = submit(new Order.Payment("c1", "m", 100, 3, "USD", NONE));
+        Recorded paid = submit(new Operation.Payment("c1", "m", 100, 3, "USD", NONE));
         Era era = freeze(seal());
         change(0, HOME, store -> {
             byte[] record = store.read(paid.position());

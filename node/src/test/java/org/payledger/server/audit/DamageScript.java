@@ -17,7 +17,7 @@ import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.store.Store;
@@ -50,20 +50,20 @@ abstract class DamageScript {
             rig.call(gateway -> gateway.createAccount(customer));
         }
         for (int i = 0; i < 48; i++)
-            sales.add(submit(new Order.Payment("c" + Math.min(i, 5), "m", 100, 3, "USD", NONE)));
-        untouched = submit(new Order.Transfer("c0", "m", 7, "USD", NONE));
-        reversed = submit(new Order.Transfer("c0", "m", 7, "USD", NONE));
-        submit(new Order.Reversal(reversed.id(), NONE));
-        Order hold = new Order.Hold("c1", "m", 50, "USD", 600, NONE);
+            sales.add(submit(new Operation.Payment("c" + Math.min(i, 5), "m", 100, 3, "USD", NONE)));
+        untouched = submit(new Operation.Transfer("c0", "m", 7, "USD", NONE));
+        reversed = submit(new Operation.Transfer("c0", "m", 7, "USD", NONE));
+        submit(new Operation.Reversal(reversed.id(), NONE));
+        Operation hold = new Operation.Hold("c1", "m", 50, "USD", 600, NONE);
         submit(hold);
         captured = submit(hold);
-        submit(new Order.Capture(captured.id(), 40, 0, NONE));
+        submit(new Operation.Capture(captured.id(), 40, 0, NONE));
         voided = submit(hold);
-        submit(new Order.Release(voided.id()));
+        submit(new Operation.Release(voided.id()));
         refunded = sales.getFirst();
-        submit(new Order.Refund(refunded.id(), "", 10, NONE));
+        submit(new Operation.Refund(refunded.id(), "", 10, NONE));
         long funds = rig.call(gateway -> gateway.account("m")).orElseThrow().available().longValueExact();
-        submit(new Order.Transfer("m", "funding:USD", funds, "USD", NONE));
+        submit(new Operation.Transfer("m", "funding:USD", funds, "USD", NONE));
         disputed = sales.getLast();
         rig.call(gateway -> gateway.notify(disputed.id(), new Fact(Fact.Type.DISPUTE_LOST, "d", 600)));
         rig.call(gateway -> gateway.notifyByKey("unpaid", new Fact(Fact.Type.DISPUTE_LOST, "e", 1)));
@@ -76,9 +76,9 @@ abstract class DamageScript {
         rig.close();
     }
 
-    Recorded submit(Order order) {
+    Recorded submit(Operation operation) {
         String key = "k" + keys++;
-        return ((Outcome.Applied<Recorded>) rig.call(gateway -> gateway.submit(key, order))).value();
+        return ((Outcome.Applied<Recorded>) rig.call(gateway -> gateway.submit(key, operation))).value();
     }
 
     void assertClean() {

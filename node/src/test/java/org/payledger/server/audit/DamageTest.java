@@ -25,7 +25,7 @@ import org.payledger.codec.Exact;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.KeyHash;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Register;
 import org.payledger.ledger.model.Sequel;
@@ -56,11 +56,11 @@ class DamageTest extends DamageScript {
     @Test
     void pendingMoneyThatTheJournalDoesNotBearOutIsNamed() {
         List<Split> whole = List.of(new Split("m", 100, 100));
-        Recorded confirmed = submit(new Order.Sale(whole, true, "acme", "c0", "USD", NONE));
-        submit(new Order.Refund(confirmed.id(), "", 10, NONE));
+        Recorded confirmed = submit(new Operation.Sale(whole, true, "acme", "c0", "USD", NONE));
+        submit(new Operation.Refund(confirmed.id(), "", 10, NONE));
         rig.call(gateway -> gateway.notify(confirmed.id(), Fact.SUCCEEDED));
-        Recorded hold = submit(new Order.Hold("", "m", 50, "USD", 600, NONE, "acme"));
-        int shard = submit(new Order.Capture(hold.id(), 40, 0, NONE)).shard();
+        Recorded hold = submit(new Operation.Hold("", "m", 50, "USD", 600, NONE, "acme"));
+        int shard = submit(new Operation.Capture(hold.id(), 40, 0, NONE)).shard();
         assertClean();
 
         Codec<AccountRow> codec = Codec.of(AccountRow.class);
@@ -83,9 +83,9 @@ class DamageTest extends DamageScript {
         rig.call(gateway -> gateway.compareAndSet(1, Mended.REGISTER, 0,
                 Mended.set(Register.UNSET, Mended.DUE).value()));
         forgetOpenSubAccounts();
-        Row claim = someRowOf(Table.CLAIMS);
+        Row reservation = someRowOf(Table.CLAIMS);
         for (int node = 0; node < rig.nodes.size(); node++)
-            change(node, claim.shard(), store -> store.delete(claim.table(), claim.key()));
+            change(node, reservation.shard(), store -> store.delete(reservation.table(), reservation.key()));
         Verification.Report report = rig.verify();
         assertThat(report.findings()).isEmpty();
         assertThat(report.unchecked()).containsExactly("Shard 1: it is still being mended after a forced quorum.");
@@ -133,13 +133,13 @@ class DamageTest extends DamageScript {
     }
 
     @Test
-    void aClaimOfAnUnknownSlotAccountsForItsTransaction() {
-        Row claim = someRowOf(Table.CLAIMS);
-        byte[] rebuilt = RowKeys.key(new KeyHash(KeyHash.UNKNOWN_SLOT, RowKeys.digestOf(claim.key())));
+    void aReservationOfAnUnknownSlotAccountsForItsTransaction() {
+        Row reservation = someRowOf(Table.CLAIMS);
+        byte[] rebuilt = RowKeys.key(new KeyHash(KeyHash.UNKNOWN_SLOT, RowKeys.digestOf(reservation.key())));
         for (int node = 0; node < rig.nodes.size(); node++) {
-            change(node, claim.shard(), store -> {
-                store.delete(claim.table(), claim.key());
-                store.put(claim.table(), rebuilt, claim.value());
+            change(node, reservation.shard(), store -> {
+                store.delete(reservation.table(), reservation.key());
+                store.put(reservation.table(), rebuilt, reservation.value());
             });
         }
         assertClean();
@@ -365,7 +365,7 @@ class DamageTest extends DamageScript {
     void aFileOfAnyKindThatRotsUnderARunningReplicaIsNamedAndStopsIt() throws IOException {
         int shard = Rig.SLOTS.shardOf(SlotMap.slotOf("c5"));
         for (int i = 0; i < 64; i++)
-            submit(new Order.Payment("c5", "m", 100, 3, "USD", NONE));
+            submit(new Operation.Payment("c5", "m", 100, 3, "USD", NONE));
         synchronized (rig.ledger) {
             rig.nodes.get(1).stores.get(shard).checkpoint(1, directory.resolve("checkpoint")).join();
         }

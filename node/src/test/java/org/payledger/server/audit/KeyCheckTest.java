@@ -20,22 +20,22 @@ import org.payledger.ledger.store.Table;
 
 final class KeyCheckTest {
     @Test
-    void amongTransactionsThatFillTheScratchFileOnlyThoseWithNoClaimAreLeft(@TempDir Path directory) {
-        List<Long> unclaimed = List.of(1L, 65_535L, 65_536L, 150_000L);
+    void amongTransactionsThatFillTheScratchFileOnlyThoseWithNoReservationAreLeft(@TempDir Path directory) {
+        List<Long> unreserved = List.of(1L, 65_535L, 65_536L, 150_000L);
         var store = new MemoryStore();
         List<Long> left = new ArrayList<>();
         try (var keys = new KeyCheck(0, directory.resolve("scratch"))) {
-            ByteBuffer claims = ByteBuffer.allocate(26 * (150_000 - unclaimed.size()));
+            ByteBuffer reservations = ByteBuffer.allocate(26 * (150_000 - unreserved.size()));
             for (long position = 1; position <= 150_000; position++) {
                 keys.observe(store.append(new byte[0]), 1, new Cause.Transfer(Metadata.NONE));
                 byte[] result = RowKeys.result(1, new Digest(position, 0));
                 store.put(Table.RESULTS, result, Codec.of(KeyResult.class).encode(new KeyResult.Posted(position)));
-                if (!unclaimed.contains(position)) claims.put(result).putChar((char) 0);
+                if (!unreserved.contains(position)) reservations.put(result).putChar((char) 0);
             }
             keys.takeBack(70_000);
-            keys.add(claims.array());
-            keys.forEachPileOfClaims(pile -> keys.match(store, pile));
-            keys.forEachUnclaimed(positions -> LongStream.of(positions).forEach(left::add));
+            keys.add(reservations.array());
+            keys.forEachPileOfReservations(pile -> keys.match(store, pile));
+            keys.forEachUnreserved(positions -> LongStream.of(positions).forEach(left::add));
         }
         assertThat(left).containsExactly(1L, 65_535L, 65_536L, 70_000L, 150_000L);
     }

@@ -22,7 +22,7 @@ import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
@@ -34,21 +34,21 @@ import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
 
-/** A mending has rebuilt a claim in a slot that is not its key's, and the true claim is gone. */
+/** A mending has rebuilt a reservation in a slot that is not its key's, and the true reservation is gone. */
 @Timeout(120)
 final class RepeatedKeysTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aMisplacedClaimHidesNoSecondRefund(boolean isOfUnknownSlot, @TempDir Path directory) {
+    void aMisplacedReservationHidesNoSecondRefund(boolean isOfUnknownSlot, @TempDir Path directory) {
         try (Rig rig = new Rig(directory, 1)) {
             rig.call(gateway -> gateway.createAccount(new AccountDefinition("c", AccountKind.CUSTOMER, "USD", 100, 0)));
             rig.call(gateway -> gateway.createAccount(new AccountDefinition("m", AccountKind.MERCHANT, "USD", 0, 0)));
-            Recorded paid = applied(rig, "sale", new Order.Payment("c", "m", 100, 0, "USD", Metadata.NONE));
-            Order refund = new Order.Refund(paid.id(), "", 1, Metadata.NONE);
+            Recorded paid = applied(rig, "sale", new Operation.Payment("c", "m", 100, 0, "USD", Metadata.NONE));
+            Operation refund = new Operation.Refund(paid.id(), "", 1, Metadata.NONE);
             String key = name("refund", text -> Rig.SLOTS.shardOf(hash(text).slot()) != paid.shard());
             Recorded first = applied(rig, key, refund);
             forceAndMend(rig, paid.shard());
-            misplaceClaim(rig, hash(key), isOfUnknownSlot ? KeyHash.UNKNOWN_SLOT : SlotMap.slotOf("c"), paid.shard());
+            misplaceReservation(rig, hash(key), isOfUnknownSlot ? KeyHash.UNKNOWN_SLOT : SlotMap.slotOf("c"), paid.shard());
             assertThat(rig.verify().findings()).isEmpty();
 
             assertThat(applied(rig, key, refund).id()).isNotEqualTo(first.id());
@@ -91,9 +91,9 @@ final class RepeatedKeysTest {
         assertThat(directory).isEmptyDirectory();
     }
 
-    private static byte[] result(String key, long claimTime, int shard, long position) {
+    private static byte[] result(String key, long reservationTime, int shard, long position) {
         return Objects.requireNonNull(
-                RepeatedKeys.packer(Table.RESULTS, shard, 1).pack(RowKeys.result(claimTime, hash(key).digest()),
+                RepeatedKeys.packer(Table.RESULTS, shard, 1).pack(RowKeys.result(reservationTime, hash(key).digest()),
                         Codec.of(KeyResult.class).encode(new KeyResult.Posted(position))))
                 .bytes();
     }
@@ -102,14 +102,14 @@ final class RepeatedKeysTest {
     private static void payAgainOnAnotherShard(Path directory, RuleVersion madeBy) {
         try (Rig rig = new Rig(directory, 1)) {
             rig.ledger.follow(madeBy);
-            Order.Transfer transfer = openAccounts(rig);
+            Operation.Transfer transfer = openAccounts(rig);
             String key = name("order", text -> Rig.SLOTS.shardOf(hash(text).slot()) == 2);
             Recorded first = applied(rig, key, transfer);
             rig.ledger.follow(RuleVersion.LATEST);
             forceAndMend(rig, 1);
             move(rig, transfer.from(), 2);
             rig.ledger.announce(rig.nodes.getFirst().settledSlots().orElseThrow());
-            loseClaim(rig, key, 2);
+            loseReservation(rig, key, 2);
             assertThat(applied(rig, key, transfer).shard()).isNotEqualTo(first.shard());
             assertFound(rig, first);
         }
@@ -118,7 +118,7 @@ final class RepeatedKeysTest {
     /** The tag's slot is with the payer at first, so the result leaves it out. */
     private static void payAgainAfterTheTagLeft(Path directory, boolean isGuessed) {
         try (Rig rig = new Rig(directory, 1)) {
-            Order.Transfer transfer = openAccounts(rig);
+            Operation.Transfer transfer = openAccounts(rig);
             String tag = account("basket", 2);
             String key = name("{" + tag + "}",
                     text -> Rig.SLOTS.shardOf(KeyHash.untaggedSlot(hash(text).digest())) == 1);
@@ -126,7 +126,7 @@ final class RepeatedKeysTest {
             Recorded first = applied(rig, key, transfer);
             if (isGuessed) forceAndMend(rig, 1);
             move(rig, tag, 2);
-            loseClaim(rig, key, 2);
+            loseReservation(rig, key, 2);
             assertThat(applied(rig, key, transfer).id()).isNotEqualTo(first.id());
             assertFound(rig, first);
         }
@@ -140,19 +140,19 @@ final class RepeatedKeysTest {
     }
 
     /** Returns a transfer from shard 0 to shard 1. */
-    private static Order.Transfer openAccounts(Rig rig) {
+    private static Operation.Transfer openAccounts(Rig rig) {
         String payer = account("c", 0);
         String payee = account("m", 1);
         rig.call(gateway -> gateway.createAccount(new AccountDefinition(payer, AccountKind.CUSTOMER, "USD", 100, 0)));
         rig.call(gateway -> gateway.createAccount(new AccountDefinition(payee, AccountKind.MERCHANT, "USD", 0, 0)));
-        return new Order.Transfer(payer, payee, 1, "USD", Metadata.NONE);
+        return new Operation.Transfer(payer, payee, 1, "USD", Metadata.NONE);
     }
 
     private static void move(Rig rig, String account, int target) {
         rig.moveSlots(SlotMap.slotOf(account), SlotMap.slotOf(account) + 1, target);
     }
 
-    private static void loseClaim(Rig rig, String key, int owner) {
+    private static void loseReservation(Rig rig, String key, int owner) {
         synchronized (rig.ledger) {
             rig.nodes.getFirst().stores.get(owner).delete(Table.CLAIMS, RowKeys.key(hash(key)));
         }
@@ -166,7 +166,7 @@ final class RepeatedKeysTest {
         return IntStream.iterate(0, i -> i + 1).mapToObj(i -> prefix + i).filter(wanted).findFirst().orElseThrow();
     }
 
-    /** It also waits for the review that follows, which would give back a claim that a test took meanwhile. */
+    /** It also waits for the review that follows, which would give back a reservation that a test took meanwhile. */
     private static void forceAndMend(Rig rig, int shard) {
         rig.ledger.force(shard);
         Janitor janitor = rig.call(gateway -> completedFuture(new Janitor(gateway, shard)));
@@ -180,7 +180,7 @@ final class RepeatedKeysTest {
         }
     }
 
-    private static void misplaceClaim(Rig rig, KeyHash key, int slot, int shard) {
+    private static void misplaceReservation(Rig rig, KeyHash key, int slot, int shard) {
         synchronized (rig.ledger) {
             Store owner = rig.nodes.getFirst().stores.get(Rig.SLOTS.shardOf(key.slot()));
             rig.nodes.getFirst().stores.get(shard).put(Table.CLAIMS, RowKeys.key(new KeyHash(slot, key.digest())),
@@ -193,7 +193,7 @@ final class RepeatedKeysTest {
         return KeyHash.of(Hashes.sha256(), key);
     }
 
-    private static Recorded applied(Rig rig, String key, Order order) {
-        return ((Outcome.Applied<Recorded>) rig.call(gateway -> gateway.submit(key, order))).value();
+    private static Recorded applied(Rig rig, String key, Operation operation) {
+        return ((Outcome.Applied<Recorded>) rig.call(gateway -> gateway.submit(key, operation))).value();
     }
 }

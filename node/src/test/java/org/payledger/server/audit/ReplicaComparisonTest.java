@@ -41,7 +41,7 @@ class ReplicaComparisonTest extends DamageScript {
         assertThat(rig.nodes).map(node -> node.rebuilt).containsExactly(List.of(row.shard()), List.of(), List.of());
 
         rig.nodes.get(2).peers.ask(0, new Question.Rebuild(row.shard(), 1), Question.Done.class).join();
-        assertThat(rig.nodes.getFirst().rebuilt).as("an order from before the rebuild").hasSize(1);
+        assertThat(rig.nodes.getFirst().rebuilt).as("a request from before the rebuild").hasSize(1);
         Verification.Report report = rig.verify();
         assertThat(report.findings()).isNotEmpty();
         assertThat(rig.nodes.getFirst().rebuilt).as("verify stops it too: %s", report).hasSize(2);

@@ -85,7 +85,7 @@ class StopCheckTest {
     }
 
     @Test
-    void aVoterThatTheLeaderHasBenchedCountsForNothingThoughItLooksWell() {
+    void aVoterThatTheLeaderHasDeactivatedCountsForNothingThoughItLooksWell() {
         ClusterStatus status = with(0,
                 _ -> new Replica(0, Phase.LEADING, 5, 10, null, List.of(0, 1, 2), 0, List.of(2), List.of()));
         assertThat(check(status, 1).safe()).isFalse();

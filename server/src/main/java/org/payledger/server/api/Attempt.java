@@ -1,14 +1,14 @@
 package org.payledger.server.api;
 
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.gateway.orders.Receipt;
-import org.payledger.ledger.gateway.orders.Submitter;
+import org.payledger.ledger.gateway.operations.Receipt;
+import org.payledger.ledger.gateway.operations.Submitter;
 import org.payledger.ledger.model.Ids;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 
 /**
- * One keyed order, single or batched, until it has its answer.
+ * One keyed operation, single or batched, until it has its answer.
  *
  * @param traffic where it is counted, if it makes a payment
  */

@@ -5,7 +5,7 @@ import java.util.List;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.Accounts;
 import org.payledger.ledger.model.Ids;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.server.auth.ApiKey;
 import org.payledger.server.http.Fields;
@@ -20,32 +20,32 @@ public final class Bodies {
     private Bodies() {}
 
     public static AccountDefinition account(Fields body) {
-        AccountDefinition account = Orders.definition(body);
+        AccountDefinition account = Operations.definition(body);
         if (account.id().equals(".") || account.id().equals("..")) throw body.invalid("id", "may not be . or ..");
         if (!Currencies.DECIMALS.containsKey(account.currency())) throw body.invalid("currency", Syntax.CURRENCY_RULE);
         return account;
     }
 
     /**
-     * An order that names an earlier transaction gets an id that finds nothing, for its reader to replace.
+     * An operation that names an earlier transaction gets an id that finds nothing, for its reader to replace.
      *
      * @param kind {@code payment}, {@code transfer}, {@code transaction}, {@code reversal}, {@code refund}, or {@code update} with
      *        a field that names the account
      */
-    public static Order order(String kind, Fields body, Ids ids) {
-        Order order = switch (kind) {
-            case "payment" -> Orders.PAYMENT.read(body, "", ids);
-            case "transfer" -> Orders.TRANSFER.read(body, "", ids);
-            case "transaction" -> Orders.LEGS.read(body, "", ids);
-            case "reversal" -> Orders.REVERSAL.read(body, "", ids);
-            case "refund" -> Orders.REFUND.read(body, "", ids);
+    public static Operation operation(String kind, Fields body, Ids ids) {
+        Operation operation = switch (kind) {
+            case "payment" -> Operations.PAYMENT.read(body, "", ids);
+            case "transfer" -> Operations.TRANSFER.read(body, "", ids);
+            case "transaction" -> Operations.LEGS.read(body, "", ids);
+            case "reversal" -> Operations.REVERSAL.read(body, "", ids);
+            case "refund" -> Operations.REFUND.read(body, "", ids);
             case "update" ->
-                Orders.update(body.only("account", "status", "terms", "metadata", "reference"),
+                Operations.update(body.only("account", "status", "terms", "metadata", "reference"),
                         Syntax.account(body, "account"));
             default -> throw new IllegalArgumentException(kind);
         };
-        if (Precedents.areNeeded(order)) throw Problem.invalid("each currency " + Syntax.CURRENCY_RULE);
-        return order;
+        if (Precedents.areNeeded(operation)) throw Problem.invalid("each currency " + Syntax.CURRENCY_RULE);
+        return operation;
     }
 
     /** The event's id may be left out. */

@@ -4,14 +4,14 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.gateway.orders.Receipt;
+import org.payledger.ledger.gateway.operations.Receipt;
 import org.payledger.ledger.model.Actor;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Entry;
 import org.payledger.ledger.model.Ids;
 import org.payledger.ledger.model.Leg;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.PaymentFlags;
 import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.PaymentTotals;
@@ -115,8 +115,8 @@ public final class Documents {
 
     /** The same bytes as {@link #created} writes from the payment's record. */
     static void payment(JsonWriter json, Ids ids, Receipt receipt) {
-        Order.Payment order = receipt.payment();
-        endPayment(startPayment(json, ids, receipt.id()), receipt.time(), PaymentTerms.of(order), order.metadata(),
+        Operation.Payment operation = receipt.payment();
+        endPayment(startPayment(json, ids, receipt.id()), receipt.time(), PaymentTerms.of(operation), operation.metadata(),
                 PaymentView.NONE);
     }
 

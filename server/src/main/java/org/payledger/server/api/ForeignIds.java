@@ -6,7 +6,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.Hashes;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.TransactionId;
 
 /**
@@ -26,16 +26,16 @@ final class ForeignIds {
     }
 
     /**
-     * The orders that the key of a request about an earlier transaction may be bound to. The first is the one to bind it to now.
+     * The operations that the key of a request about an earlier transaction may be bound to. The first is the one to bind it to now.
      *
      * @param spelt the text before its percent escapes were decoded
      */
-    static List<Order> formsOf(Order order, String text, String spelt) {
-        boolean foreign = Objects.requireNonNull(order.subject()).position() == TransactionId.UNREACHED_POSITION;
-        if (!foreign && text.equals(spelt)) return List.of(order);
-        Order earlier = foreign ? order.about(byHashCode(text)) : order;
-        return Stream.of(order, earlier,
-                order.about(byHashCode(spelt))).distinct().toList();
+    static List<Operation> formsOf(Operation operation, String text, String spelt) {
+        boolean foreign = Objects.requireNonNull(operation.subject()).position() == TransactionId.UNREACHED_POSITION;
+        if (!foreign && text.equals(spelt)) return List.of(operation);
+        Operation earlier = foreign ? operation.about(byHashCode(text)) : operation;
+        return Stream.of(operation, earlier,
+                operation.about(byHashCode(spelt))).distinct().toList();
     }
 
     private static TransactionId byHashCode(String text) {

@@ -11,7 +11,7 @@ import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.Accounts;
 import org.payledger.ledger.model.Actor;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.server.http.Problem;
 
@@ -37,18 +37,18 @@ final class Precedents {
         });
     }
 
-    /** Whether an order names a currency that is not listed. */
-    static boolean areNeeded(Order order) {
-        if (order instanceof Order.Payment payment && isListed(payment.currency())
+    /** Whether an operation names a currency that is not listed. */
+    static boolean areNeeded(Operation operation) {
+        if (operation instanceof Operation.Payment payment && isListed(payment.currency())
                 && isListedAccount(payment.customer()) && isListedAccount(payment.merchant())) {
             return false;
         }
-        return uses(order).stream().anyMatch(use -> !isListed(use.currency));
+        return uses(operation).stream().anyMatch(use -> !isListed(use.currency));
     }
 
-    /** Fails if the order may not be submitted. */
-    static CompletableFuture<Void> check(Gateway gateway, String key, Order order) {
-        List<Use> uses = uses(order);
+    /** Fails if the operation may not be submitted. */
+    static CompletableFuture<Void> check(Gateway gateway, String key, Operation operation) {
+        List<Use> uses = uses(operation);
         List<String> unlisted = uses.stream().map(Use::currency).filter(code -> !isListed(code)).distinct().toList();
         if (unlisted.isEmpty()) return completedFuture(null);
         CompletableFuture<Boolean> allHeld = completedFuture(true);
@@ -72,14 +72,14 @@ final class Precedents {
         });
     }
 
-    private static List<Use> uses(Order order) {
-        Stream<Use> named = switch (order) {
-            case Order.Payment payment -> both(payment.customer(), payment.merchant(), payment.currency());
-            case Order.Transfer transfer -> both(transfer.from(), transfer.to(), transfer.currency());
-            case Order.Sale sale -> sale.accounts().stream().map(account -> new Use(account, sale.currency()));
-            case Order.Hold hold -> hold.accounts().stream().map(account -> new Use(account, hold.currency()));
-            case Order.Legs legs -> legs.legs().stream().map(leg -> new Use(leg.account(), leg.currency()));
-            case Order.Update _,Order.SetTerms _,Order.Capture _,Order.Release _,Order.Refund _,Order.Reversal _ ->
+    private static List<Use> uses(Operation operation) {
+        Stream<Use> named = switch (operation) {
+            case Operation.Payment payment -> both(payment.customer(), payment.merchant(), payment.currency());
+            case Operation.Transfer transfer -> both(transfer.from(), transfer.to(), transfer.currency());
+            case Operation.Sale sale -> sale.accounts().stream().map(account -> new Use(account, sale.currency()));
+            case Operation.Hold hold -> hold.accounts().stream().map(account -> new Use(account, hold.currency()));
+            case Operation.Legs legs -> legs.legs().stream().map(leg -> new Use(leg.account(), leg.currency()));
+            case Operation.Update _,Operation.SetTerms _,Operation.Capture _,Operation.Release _,Operation.Refund _,Operation.Reversal _ ->
                 Stream.empty();
         };
         return named.flatMap(use -> {

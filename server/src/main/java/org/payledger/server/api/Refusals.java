@@ -1,6 +1,6 @@
 package org.payledger.server.api;
 
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.server.http.Problem;
 
@@ -38,7 +38,7 @@ final class Refusals {
                     ? "the request has no id and may be a refund that the processor has reported; give 'refund' that one's id, or a new refund's own"
                     : "the payment already has a refund with this id";
             case TOO_MANY_REFUNDS ->
-                "the payment has " + Order.Refund.MAX_PER_PAYMENT + " refunds and disputes already";
+                "the payment has " + Operation.Refund.MAX_PER_PAYMENT + " refunds and disputes already";
             case NOT_REVERSIBLE -> "only a transfer or a transaction of several legs can be reversed";
             case ACCOUNT_BLOCKED -> account + " is blocked from debits";
             case ID_LOST -> Refusal.ID_LOST_ADVICE;

@@ -6,13 +6,13 @@ import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Accounts;
 import org.payledger.ledger.model.IfShort;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.server.http.Permission;
 import org.payledger.server.http.Request;
 import org.payledger.server.http.Scope;
 
 /**
- * Which role or scope a write needs. It is decided from the request alone, before its key is claimed, so a 403 records nothing
+ * Which role or scope a write needs. It is decided from the request alone, before its key is reserved, so a 403 records nothing
  * and a replay needs what the first attempt did. A path's needs are checked before its body is read, and then the body's.
  */
 final class WriteRights {
@@ -24,7 +24,7 @@ final class WriteRights {
     private WriteRights() {}
 
     /** The scopes that allow some of a path's requests. */
-    static Set<Scope> scopesFor(Orders path) {
+    static Set<Scope> scopesFor(Operations path) {
         return switch (path) {
             case TRANSFER -> FOR_TRANSFERS;
             case REFUND -> FOR_DEBTS;
@@ -39,16 +39,16 @@ final class WriteRights {
         request.require(account.kind() == AccountKind.CUSTOMER ? Permission.PAYMENTS : Permission.WRITE, FOR_ACCOUNTS);
     }
 
-    /** Returns the order as its caller may give it, if the caller has what its path needs. */
-    static Order allowed(Request request, Order order) {
-        if (order instanceof Order.Transfer transfer) request.require(Permission.WRITE, scopesFor(transfer));
-        return order instanceof Order.Refund refund && !request.has(Permission.WRITE)
+    /** Returns the operation as its caller may give it, if the caller has what its path needs. */
+    static Operation allowed(Request request, Operation operation) {
+        if (operation instanceof Operation.Transfer transfer) request.require(Permission.WRITE, scopesFor(transfer));
+        return operation instanceof Operation.Refund refund && !request.has(Permission.WRITE)
                 ? allowed(request, refund)
-                : order;
+                : operation;
     }
 
     /** A debt makes spendable money. Only the payment's shard can tell whether a refund would make one. */
-    private static Order allowed(Request request, Order.Refund refund) {
+    private static Operation allowed(Request request, Operation.Refund refund) {
         if (refund.ifShort() != null) {
             request.require(Permission.WRITE, FOR_DEBTS);
             return refund;
@@ -57,7 +57,7 @@ final class WriteRights {
         return request.gateway().clusterVersion() >= Gateway.VERSION_8 ? refund.makingNoDebt() : refund;
     }
 
-    private static Set<Scope> scopesFor(Order.Transfer transfer) {
+    private static Set<Scope> scopesFor(Operation.Transfer transfer) {
         if (Accounts.isFunding(transfer.from())) return Set.of(Scope.TOP_UPS);
         boolean isFromCreated = transfer.from().indexOf(':') < 0;
         if (isFromCreated && transfer.ifShort() == IfShort.OWE) return FOR_DEBTS;

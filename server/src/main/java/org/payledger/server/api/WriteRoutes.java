@@ -3,14 +3,14 @@ package org.payledger.server.api;
 import java.util.List;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.calls.Calls;
-import org.payledger.ledger.gateway.orders.KeyedRequests;
-import org.payledger.ledger.gateway.orders.Receipt;
-import org.payledger.ledger.gateway.orders.Submitter;
+import org.payledger.ledger.gateway.operations.KeyedRequests;
+import org.payledger.ledger.gateway.operations.Receipt;
+import org.payledger.ledger.gateway.operations.Submitter;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.Actor;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.KeyHash;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
@@ -28,10 +28,10 @@ import org.payledger.server.http.Routes;
 /** Account creation and the keyed requests, singly and in batches. Both ways share one path. */
 final class WriteRoutes {
     private static final String ACCOUNTS = "/v1/accounts";
-    private static final String PAYMENTS = Orders.PAYMENT.path();
+    private static final String PAYMENTS = Operations.PAYMENT.path();
     private static final List<String> PARENTS = List.of("/v1/holds/", ACCOUNTS + "/");
     private static final Fields.Names ITEM_FIELDS = new Fields.Names("path", "key", "body");
-    private static final List<Orders> ORDERS = List.of(Orders.values());
+    private static final List<Operations> OPERATIONS = List.of(Operations.values());
 
     private final Traffic traffic;
 
@@ -45,7 +45,7 @@ final class WriteRoutes {
             createAccount(request.json(), answers, 0);
             return answers;
         });
-        for (Orders kind : ORDERS) {
+        for (Operations kind : OPERATIONS) {
             routes.write(kind.path(), kind.permission(), WriteRights.scopesFor(kind), Limits.BODY_BYTES,
                     request -> single(request, kind));
         }
@@ -53,9 +53,9 @@ final class WriteRoutes {
                 request -> Batch.start(request, Preference.of(request), () -> {}, "requests", this::item));
     }
 
-    private Answers single(Request request, Orders kind) {
+    private Answers single(Request request, Operations kind) {
         IdempotencyKey key = IdempotencyKey.of(request);
-        Fields body = kind == Orders.VOID && request.bodyLength() == 0 ? Fields.none() : request.json();
+        Fields body = kind == Operations.VOID && request.bodyLength() == 0 ? Fields.none() : request.json();
         Answers answers = Answers.single(request, Preference.of(request));
         submit(kind, request.parameter(), request.parameter(), key, body, answers, 0);
         return answers;
@@ -75,7 +75,7 @@ final class WriteRoutes {
             id = path.substring(parent.length(), path.lastIndexOf('/'));
             path = parent + "{id}" + path.substring(path.lastIndexOf('/'));
         }
-        for (Orders kind : ORDERS) {
+        for (Operations kind : OPERATIONS) {
             if (!kind.path().equals(path)) continue;
             answers.request.require(kind.permission(), WriteRights.scopesFor(kind));
             IdempotencyKey key = IdempotencyKey.of(fields.string("key"), "'key'");
@@ -94,7 +94,7 @@ final class WriteRoutes {
 
     private static void createAccount(Fields body, Answers answers, int item) {
         Gateway gateway = answers.request.gateway();
-        AccountDefinition definition = Orders.definition(body);
+        AccountDefinition definition = Operations.definition(body);
         WriteRights.check(answers.request, definition);
         gateway.requireSwitchedOn(AccountDefinition.class, definition);
         answers.requireNoSilence(() -> gateway.calls.shardOf(SlotMap.slotOf(definition.id())));
@@ -112,41 +112,41 @@ final class WriteRoutes {
     }
 
     /** @param spelt the id with the percent escapes that it has in an item's path */
-    private void submit(Orders kind, String id, String spelt, IdempotencyKey key, Fields body, Answers answers,
+    private void submit(Operations kind, String id, String spelt, IdempotencyKey key, Fields body, Answers answers,
             int item) {
         Gateway gateway = answers.request.gateway();
-        Order order = WriteRights.allowed(answers.request, kind.read(body, id, gateway.ids()));
-        gateway.requireSwitchedOn(Order.class, order);
-        if (kind == Orders.PAYMENT) answers.timed = traffic;
+        Operation operation = WriteRights.allowed(answers.request, kind.read(body, id, gateway.ids()));
+        gateway.requireSwitchedOn(Operation.class, operation);
+        if (kind == Operations.PAYMENT) answers.timed = traffic;
         Submitter attempt = new Attempt(answers, item,
-                kind == Orders.PAYMENT || kind == Orders.CAPTURE ? traffic : null);
-        TransactionId subject = order.subject();
+                kind == Operations.PAYMENT || kind == Operations.CAPTURE ? traffic : null);
+        TransactionId subject = operation.subject();
         if (subject == null) {
-            requireNoSilence(answers, key, order);
-            submit(gateway, key, order, attempt);
+            requireNoSilence(answers, key, operation);
+            submit(gateway, key, operation, attempt);
             return;
         }
-        List<Order> forms = ForeignIds.formsOf(order, kind.subjectOf(body, id), kind.subjectOf(body, spelt));
+        List<Operation> forms = ForeignIds.formsOf(operation, kind.subjectOf(body, id), kind.subjectOf(body, spelt));
         // Whatever names an earlier transaction may bring its metadata or its entries back.
         answers.startEcho(item, () -> {
-            requireNoSilence(answers, key, order);
+            requireNoSilence(answers, key, operation);
             submitAny(gateway, key, forms, attempt);
         });
     }
 
-    /** An order needs its key's shard, and that of its subject or its payer. */
-    private static void requireNoSilence(Answers answers, IdempotencyKey key, Order order) {
+    /** An operation needs its key's shard, and that of its subject or its payer. */
+    private static void requireNoSilence(Answers answers, IdempotencyKey key, Operation operation) {
         if (!answers.hasMetSilence()) return;
         Calls calls = answers.request.gateway().calls;
         answers.requireNoSilence(() -> calls.shardOf(KeyHash.of(Hashes.sha256(), key.text()).slot()));
-        TransactionId subject = order.subject();
+        TransactionId subject = operation.subject();
         if (subject != null) answers.requireNoSilence(subject::shard);
-        String payer = KeyedRequests.payerOf(order);
+        String payer = KeyedRequests.payerOf(operation);
         if (payer != null) answers.requireNoSilence(() -> calls.shardOf(SlotMap.slotOf(payer)));
     }
 
-    /** Goes on to the next form of an order for as long as the key turns out to be bound to another. */
-    private static void submitAny(Gateway gateway, IdempotencyKey key, List<Order> forms, Submitter attempt) {
+    /** Goes on to the next form of an operation for as long as the key turns out to be bound to another. */
+    private static void submitAny(Gateway gateway, IdempotencyKey key, List<Operation> forms, Submitter attempt) {
         submit(gateway, key, forms.getFirst(), forms.size() == 1 ? attempt : new Submitter() {
             @Override
             public boolean isWaiting() {
@@ -180,13 +180,13 @@ final class WriteRoutes {
         });
     }
 
-    private static void submit(Gateway gateway, IdempotencyKey key, Order order, Submitter attempt) {
-        if (key.objection() == null && !Precedents.areNeeded(order)) {
-            gateway.submit(key.text(), order, attempt);
+    private static void submit(Gateway gateway, IdempotencyKey key, Operation operation, Submitter attempt) {
+        if (key.objection() == null && !Precedents.areNeeded(operation)) {
+            gateway.submit(key.text(), operation, attempt);
             return;
         }
-        key.ifUsable(gateway, () -> Precedents.check(gateway, key.text(), order))
-                .thenRun(() -> gateway.submit(key.text(), order, attempt)).exceptionally(failure -> {
+        key.ifUsable(gateway, () -> Precedents.check(gateway, key.text(), operation))
+                .thenRun(() -> gateway.submit(key.text(), operation, attempt)).exceptionally(failure -> {
                     attempt.failed(failure);
                     return null;
                 });

@@ -21,7 +21,7 @@ import org.payledger.storage.files.SealedFile;
  *
  * @param key a new admin key, which is added if the review leaves no other that works
  * @param operatorsHash only holds its place in the format of 0.5.0
- * @param forcedQuorums what the order brings their count to. Once it has been handed over, it serves no later one, since its key
+ * @param forcedQuorums what the force request brings their count to. Once it has been handed over, it serves no later one, since its key
  *        may be revoked by then
  */
 public record Rescue(ApiKey key, String operatorsHash, int forcedQuorums) {
@@ -33,13 +33,13 @@ public record Rescue(ApiKey key, String operatorsHash, int forcedQuorums) {
         this(key, "", forcedQuorums);
     }
 
-    /** An order that comes just after another has been obeyed must leave that one's file alone, so each count has its own. */
+    /** A force request that comes just after another has been obeyed must leave that one's file alone, so each count has its own. */
     public void leaveIn(IntFunction<Path> files) throws IOException {
         FILE.write(files.apply(forcedQuorums), CODEC.encode(this));
     }
 
     /**
-     * The latest that an order has left for so many forced quorums, or for fewer. It blocks. The command of an earlier release
+     * The latest that a force request has left for so many forced quorums, or for fewer. It blocks. The command of an earlier release
      * writes no file, so this may be an old one.
      */
     public static Optional<Rescue> read(IntFunction<Path> files, int forcedQuorums) {
@@ -63,7 +63,7 @@ public record Rescue(ApiKey key, String operatorsHash, int forcedQuorums) {
         }));
     }
 
-    /** Two orders that expect the same count can both be obeyed, with no time to hand anything over in between. */
+    /** Two force requests that expect the same count can both be obeyed, with no time to hand anything over in between. */
     private boolean serves(int forced, Register lastHanded) {
         return forced == forcedQuorums || (forced > forcedQuorums
                 && in(lastHanded).filter(last -> last.forcedQuorums >= forcedQuorums).isEmpty());

@@ -49,12 +49,12 @@ public record NodeDirectory(Path root) {
         return root.resolve("join-attempt");
     }
 
-    /** When the process started that was last given an order to force a quorum. */
-    public Path orderedStart() {
+    /** When the process started that was last given a request to force a quorum. */
+    public Path requestedStart() {
         return root.resolve("ordered-start");
     }
 
-    /** What the last order to bring shard 0's forced quorums to this count left for the review of the API keys. */
+    /** What the last force request to bring shard 0's forced quorums to this count left for the review of the API keys. */
     public Path rescue(int forcedQuorums) {
         return root.resolve("rescue." + forcedQuorums);
     }
@@ -77,7 +77,7 @@ public record NodeDirectory(Path root) {
         return data().resolve("map");
     }
 
-    /** The cluster version that an order to force a quorum has taken this node to, as one byte. */
+    /** The cluster version that a request to force a quorum has taken this node to, as one byte. */
     public Path finalized() {
         return data().resolve("finalized");
     }
@@ -167,7 +167,7 @@ public record NodeDirectory(Path root) {
      * Where the node keeps the copy of its counter that shows when {@link #data} has been put back to an older state.
      * By default that is in memory, where no restore of a disk reaches.
      */
-    public Path witness(NodeConfig config) throws IOException {
+    public Path freshnessMarker(NodeConfig config) throws IOException {
         String chosen = config.tuningOrDefault().witnessDirectory();
         if (chosen != null) return root.resolve(chosen);
         // Containers on one machine may all have the same root.
@@ -175,14 +175,14 @@ public record NodeDirectory(Path root) {
     }
 
     /**
-     * Takes over the witness that release 0.7.0 named by the peer secret. If there is one, that release ran here last. The files
+     * Takes over the freshness marker that release 0.7.0 named by the peer secret. If there is one, that release ran here last. The files
      * in it stay as they are, and so still count.
      */
-    public void adoptEarlierWitness(NodeConfig config) throws IOException {
+    public void adoptEarlierFreshnessMarker(NodeConfig config) throws IOException {
         Path earlier = inMemory(config.peerSecret() + root);
         if (config.tuningOrDefault().witnessDirectory() != null || !Files.isWritable(earlier)) return;
-        Disk.deleteTree(witness(config));
-        Files.move(earlier, witness(config), StandardCopyOption.ATOMIC_MOVE);
+        Disk.deleteTree(freshnessMarker(config));
+        Files.move(earlier, freshnessMarker(config), StandardCopyOption.ATOMIC_MOVE);
     }
 
     private static Path inMemory(String name) {

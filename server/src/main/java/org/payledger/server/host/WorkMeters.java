@@ -23,7 +23,7 @@ final class WorkMeters {
                 .description("The last entry in the log").tags(tags).register(registry);
         Gauge.builder(prefix + "commit.index", replica, it -> it.figures().commitIndex())
                 .description("The last log entry known to be committed").tags(tags).register(registry);
-        Gauge.builder(prefix + "benched.voters", replica, it -> it.status().benched().size())
+        Gauge.builder(prefix + "benched.voters", replica, it -> it.status().deactivated().size())
                 .description("Voters that count for no majority").tags(tags).register(registry);
         FunctionTimer.builder(prefix + "log.sync", replica, it -> it.figures().writes(),
                 it -> it.figures().writeNanos(), TimeUnit.NANOSECONDS)

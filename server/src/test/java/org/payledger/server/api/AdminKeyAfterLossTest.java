@@ -136,7 +136,7 @@ class AdminKeyAfterLossTest extends KeyLossRig {
         assertThat(statusesOnTheSurvivor(rescue)).containsExactly(401);
     }
 
-    /** The command of 0.4.0 leaves the file of an earlier order in place. */
+    /** The command of 0.4.0 leaves the file of an earlier force request in place. */
     @Test
     void anOldRescueKeyIsNotTrustedThoughTheSurvivorFindsItsFileAgain() {
         ledger.force(0);

@@ -25,7 +25,7 @@ import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Facts;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Tracked;
 
@@ -66,7 +66,7 @@ class FactOrderTest {
         call(() -> gateway.createAccount(new AccountDefinition("c", AccountKind.CUSTOMER, "USD", AMOUNT, 0)));
         call(() -> gateway.createAccount(new AccountDefinition("m", AccountKind.MERCHANT, "USD", 0, 0)));
         facts.subList(0, early).forEach(fact -> call(() -> gateway.notifyByKey("k", fact)));
-        call(() -> gateway.submit("k", new Order.Payment("c", "m", AMOUNT, 29, "USD", Metadata.NONE)));
+        call(() -> gateway.submit("k", new Operation.Payment("c", "m", AMOUNT, 29, "USD", Metadata.NONE)));
         List<String> accounts = List.of("c", "m", "fees:USD", "disputes:USD");
         long[] withdrawn = new long[accounts.size()];
         for (int next = early; next < facts.size(); next++) {
@@ -92,7 +92,7 @@ class FactOrderTest {
         long available = call(() -> gateway.account(id)).orElseThrow().available().longValueExact();
         if (available <= 0) return 0;
         assertThat(
-                call(() -> gateway.submit(key, new Order.Transfer(id, "funding:USD", available, "USD", Metadata.NONE))))
+                call(() -> gateway.submit(key, new Operation.Transfer(id, "funding:USD", available, "USD", Metadata.NONE))))
                 .isInstanceOf(Outcome.Applied.class);
         return available;
     }

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.net.NettyLoops;
 import org.payledger.server.http.Wire.Answer;
@@ -40,10 +40,10 @@ class ForeignIdsTest {
     }
 
     private void voidAsVersion4Did(String key, String id) {
-        var order = new Order.Release(new TransactionId(0, TransactionId.UNREACHED_POSITION, id.hashCode()));
+        var operation = new Operation.Release(new TransactionId(0, TransactionId.UNREACHED_POSITION, id.hashCode()));
         try (var loops = new NettyLoops(1, Duration.ZERO)) {
             EventLoop loop = loops.forCallers().next();
-            new BackgroundGateway(ledger.gateway(loop), loop).call(gateway -> gateway.submit(key, order)).join();
+            new BackgroundGateway(ledger.gateway(loop), loop).call(gateway -> gateway.submit(key, operation)).join();
         }
     }
 

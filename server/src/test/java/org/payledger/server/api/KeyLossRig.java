@@ -94,12 +94,12 @@ abstract class KeyLossRig {
 
     /** Does what the command and the survivor do once shard 0 is forced, and returns the command's new key. */
     String rescue() {
-        String secret = order(ledger.forcedQuorums(0));
+        String secret = requestForce(ledger.forcedQuorums(0));
         handOver();
         return secret;
     }
 
-    String order(int forcedQuorums) {
+    String requestForce(int forcedQuorums) {
         String secret = Secrets.newApiKey();
         try {
             new Rescue(new ApiKey(Secrets.hash(secret), "rescue", Permission.ADMIN, 1), forcedQuorums)

@@ -114,18 +114,18 @@ class KeysAfterLossTest extends KeyLossRig {
     }
 
     @Test
-    void theFirstOrdersKeyWorksIfTheOrderIsGivenAgainJustAfterItWasObeyed() {
+    void theFirstForceRequestsKeyWorksIfTheForceRequestIsGivenAgainJustAfterItWasObeyed() {
         replaceRootAndLoseBothSteps();
-        String obeyed = order(1);
-        String declined = order(2);
+        String obeyed = requestForce(1);
+        String declined = requestForce(2);
         handOver();
         assertThat(statusesOnTheSurvivor(ROOT_KEY, obeyed, declined)).containsExactly(401, 200, 401);
     }
 
     @Test
-    void theRescueKeyWorksIfTwoOrdersThatExpectedOneCountAreBothObeyed() {
+    void theRescueKeyWorksIfTwoForceRequestsThatExpectedOneCountAreBothObeyed() {
         replaceRootAndLoseBothSteps();
-        String rescue = order(1);
+        String rescue = requestForce(1);
         ledger.force(0);
         handOver();
         assertThat(statusesOnTheSurvivor(ROOT_KEY, rescue)).containsExactly(401, 200);

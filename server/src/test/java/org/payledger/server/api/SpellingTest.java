@@ -24,7 +24,7 @@ import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.server.http.Json;
 import org.payledger.server.http.Wire;
 import org.payledger.server.http.Wire.Answer;
@@ -89,7 +89,7 @@ class SpellingTest {
     @Test
     void anAmbiguousKeyThatIsRecordedStillReplays() {
         for (String key : List.of("k ", "\"k\";try=2")) {
-            earlier(gateway -> gateway.submit(key, new Order.Payment("c", "m", 10, 1, "USD", Metadata.NONE)));
+            earlier(gateway -> gateway.submit(key, new Operation.Payment("c", "m", 10, 1, "USD", Metadata.NONE)));
             assertThat(payInBatch(key).required("replayed").asBoolean()).isTrue();
             assertThat(confirm(key).status()).isEqualTo(200);
             assertThat(lookUp(key).text("status")).isEqualTo("succeeded");

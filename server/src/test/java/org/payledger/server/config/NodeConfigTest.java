@@ -89,27 +89,27 @@ class NodeConfigTest {
     }
 
     @Test
-    void theWitnessOfTheReleaseBeforeIsTakenOverAndOutlivesTheSecret() throws IOException {
+    void theFreshnessMarkerOfTheReleaseBeforeIsTakenOverAndOutlivesTheSecret() throws IOException {
         var directory = directoryWith(VALID);
         Files.writeString(directory.firstMap(), "{\"cluster\": \"one\"}");
-        Path witness = directory.witness(directory.readConfig());
-        Path earlier = witness.resolveSibling("payledger-" + Secrets.hash(SECRET + root).substring(0, 24));
+        Path freshnessMarker = directory.freshnessMarker(directory.readConfig());
+        Path earlier = freshnessMarker.resolveSibling("payledger-" + Secrets.hash(SECRET + root).substring(0, 24));
         try {
-            Files.writeString(Files.createDirectory(witness).resolve("stale"), "");
+            Files.writeString(Files.createDirectory(freshnessMarker).resolve("stale"), "");
             Path file = Files.writeString(Files.createDirectory(earlier).resolve("group-0"), "");
             Map<String, Object> identity = Files.readAttributes(file, "unix:ino,ctime");
-            directory.adoptEarlierWitness(directory.readConfig());
+            directory.adoptEarlierFreshnessMarker(directory.readConfig());
             directory.editConfig(json -> json.put("peer_secret", Secrets.newSecret()));
-            assertThat(Disk.list(directory.witness(directory.readConfig())))
-                    .containsExactly(witness.resolve("group-0"));
-            assertThat(Files.readAttributes(witness.resolve("group-0"), "unix:ino,ctime")).isEqualTo(identity);
+            assertThat(Disk.list(directory.freshnessMarker(directory.readConfig())))
+                    .containsExactly(freshnessMarker.resolve("group-0"));
+            assertThat(Files.readAttributes(freshnessMarker.resolve("group-0"), "unix:ino,ctime")).isEqualTo(identity);
             assertThat(earlier).doesNotExist();
         } finally {
-            Disk.deleteTree(witness);
+            Disk.deleteTree(freshnessMarker);
             Disk.deleteTree(earlier);
         }
         Files.writeString(directory.firstMap(), "{\"cluster\": \"another\"}");
-        assertThat(directory.witness(directory.readConfig())).isNotEqualTo(witness);
+        assertThat(directory.freshnessMarker(directory.readConfig())).isNotEqualTo(freshnessMarker);
     }
 
     private NodeDirectory directoryWith(String config) throws IOException {

@@ -121,7 +121,7 @@ final class OvertakenReadTest {
         states.add(state);
         hosts.add(new ShardHost(0, loop, false, state, (_, _, _, _) -> Optional.of(new EntryClock.EntryDate(1, 0)),
                 RuleVersion.LATEST::number, new SimpleMeterRegistry().summary("entries"), new Peers(node),
-                _ -> fail("no order was given"), (_, _) -> _ -> true, machine -> {
+                _ -> fail("no force request was given"), (_, _) -> _ -> true, machine -> {
                     machines.add(machine);
                     return replica(node);
                 }));

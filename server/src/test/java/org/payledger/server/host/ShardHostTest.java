@@ -68,7 +68,7 @@ class ShardHostTest {
         host = new ShardHost(0, loop, false, state, (_, _, _, _) -> Optional.of(new EntryClock.EntryDate(1, 0)),
                 () -> clusterVersion,
                 new SimpleMeterRegistry().summary("entries"), new NoPeers(),
-                _ -> fail("no order was given"), (_, _) -> _ -> true,
+                _ -> fail("no force request was given"), (_, _) -> _ -> true,
                 LoneLeader::new);
     }
 

@@ -73,7 +73,7 @@ final class RunDraft implements AutoCloseable {
         run = directory.openNew(info, file);
         directory.memory.choose();
         run.load(directory.readers);
-        // Asking the filters of claims would cost as much as all the rest.
+        // Asking the filters of reservations would cost as much as all the rest.
         if (shape.use() != Shape.Use.LOG) readBack = new RunSum(run, shape.use() != Shape.Use.RANDOM);
     }
 

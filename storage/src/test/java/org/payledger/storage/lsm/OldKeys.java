@@ -17,8 +17,8 @@ import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
-import org.payledger.ledger.protocol.Claim;
-import org.payledger.ledger.shard.keys.ClaimRow;
+import org.payledger.ledger.protocol.KeyReservation;
+import org.payledger.ledger.shard.keys.ReservationRow;
 import org.payledger.ledger.shard.state.GuardedStore;
 import org.payledger.ledger.shard.state.Header;
 import org.payledger.ledger.shard.state.RowKeys;
@@ -36,11 +36,11 @@ import org.payledger.storage.lsm.run.RunWriter;
 import org.payledger.storage.lsm.run.Shape;
 
 /**
- * Gives a stopped replica's checkpoint the claims of a month, for {@code tools/drills/old-keys.sh}. They are random, and have
+ * Gives a stopped replica's checkpoint the reservations of a month, for {@code tools/drills/old-keys.sh}. They are random, and have
  * no payments. The arguments are the checkpoint's directory and one of:
  *
  * <ul>
- * <li>{@code fill KEYS}: writes them in 64 shares and a few young runs. The replica's real claims go into the ninth oldest share.
+ * <li>{@code fill KEYS}: writes them in 64 shares and a few young runs. The replica's real reservations go into the ninth oldest share.
  * <li>{@code ripen KEYS SECONDS}: adds young runs until so many more keys bring a seal. The eight oldest shares expire once the replica has run for so long since the fill.
  * </ul>
  */
@@ -63,15 +63,15 @@ public final class OldKeys {
         var keys = new OldKeys(Path.of(arguments[0]));
         if (arguments[1].equals("fill")) keys.makeOld();
         Manifest before = Manifest.ofCheckpoint(keys.directory);
-        List<RunInfo> claims = before.runs().stream().filter(run -> run.tree().equals(CLAIMS.name())).toList();
+        List<RunInfo> reservations = before.runs().stream().filter(run -> run.tree().equals(CLAIMS.name())).toList();
         List<RunInfo> after = arguments[1].equals("fill")
-                ? keys.fill(claims, Long.parseLong(arguments[2]))
-                : keys.ripen(claims, Long.parseLong(arguments[2]), Long.parseLong(arguments[3]));
+                ? keys.fill(reservations, Long.parseLong(arguments[2]))
+                : keys.ripen(reservations, Long.parseLong(arguments[2]), Long.parseLong(arguments[3]));
         for (Path file : Disk.list(keys.directory)) {
             if (CheckpointFiles.isManifest(file.toString())) Files.delete(file);
         }
         new Manifest(before.logIndex(), before.lastPosition(), before.journalTail(),
-                Stream.concat(after.stream(), before.runs().stream().filter(run -> !claims.contains(run))).toList())
+                Stream.concat(after.stream(), before.runs().stream().filter(run -> !reservations.contains(run))).toList())
                 .write(keys.directory.resolve(UUID.randomUUID() + Manifest.SUFFIX));
         System.out.printf("%,d keys in %d runs: %,d MB, of which filters and indexes %,d MB%n",
                 after.stream().mapToLong(RunInfo::rows).sum(),
@@ -93,9 +93,9 @@ public final class OldKeys {
         Disk.deleteTree(work);
     }
 
-    private List<RunInfo> fill(List<RunInfo> claims, long keys) throws IOException {
+    private List<RunInfo> fill(List<RunInfo> reservations, long keys) throws IOException {
         List<Run> real = new ArrayList<>();
-        for (RunInfo run : claims)
+        for (RunInfo run : reservations)
             real.add(Run.alone(directory.resolve(run.file()), run));
         long share = keys / SHARES;
         List<RunInfo> runs = IntStream.range(-YOUNG_RUNS, SHARES).parallel()
@@ -104,16 +104,16 @@ public final class OldKeys {
                         : write(share, nowMicros - age * (LIFE_MICROS / SHARES), true,
                                 age == SHARES - EXPIRING_SHARES - 1 ? real : List.of()))
                 .toList();
-        for (RunInfo run : claims)
+        for (RunInfo run : reservations)
             Files.delete(directory.resolve(run.file()));
         return runs;
     }
 
-    private List<RunInfo> ripen(List<RunInfo> claims, long keysToGo, long seconds) {
-        long share = claims.getLast().rows();
-        List<RunInfo> runs = new ArrayList<>(claims);
-        long filledMicros = claims.getLast().newestMicros() + (SHARES - 1) * (LIFE_MICROS / SHARES);
-        List<RunInfo> young = claims.stream().takeWhile(run -> run.rows() < share * 9 / 10).toList();
+    private List<RunInfo> ripen(List<RunInfo> reservations, long keysToGo, long seconds) {
+        long share = reservations.getLast().rows();
+        List<RunInfo> runs = new ArrayList<>(reservations);
+        long filledMicros = reservations.getLast().newestMicros() + (SHARES - 1) * (LIFE_MICROS / SHARES);
+        List<RunInfo> young = reservations.stream().takeWhile(run -> run.rows() < share * 9 / 10).toList();
         long lacking = (SHARES + 1) * share / SHARES - keysToGo - young.stream().mapToLong(RunInfo::rows).sum();
         // Among the newest runs, they would bring an ordinary merge first.
         for (; lacking > 0; lacking -= share / RUNS_PER_SHARE)
@@ -133,8 +133,8 @@ public final class OldKeys {
         long all = rows + real.stream().mapToLong(run -> run.info.rows()).sum();
         Path file = directory.resolve("claims-" + UUID.randomUUID() + RunInfo.SUFFIX);
         try (var writer = new RunWriter(CLAIMS, CLAIMS.layout(all, whole, false), file, all, null)) {
-            Cursor claims = new MergingCursor(List.of(Run.merged(real, Bytes.NONE), new RandomClaims(rows, micros)));
-            for (Row row = claims.next(); row != null; row = claims.next())
+            Cursor reservations = new MergingCursor(List.of(Run.merged(real, Bytes.NONE), new RandomReservations(rows, micros)));
+            for (Row row = reservations.next(); row != null; row = reservations.next())
                 writer.add(row);
             return Objects.requireNonNull(writer.finish(micros));
         } catch (IOException e) {
@@ -142,7 +142,7 @@ public final class OldKeys {
         }
     }
 
-    private static final class RandomClaims extends Row implements Cursor {
+    private static final class RandomReservations extends Row implements Cursor {
         private final SplittableRandom random = new SplittableRandom();
         private final long rows;
         private final long micros;
@@ -150,7 +150,7 @@ public final class OldKeys {
         private int slot = -1;
         private int taken;
 
-        RandomClaims(long rows, long micros) {
+        RandomReservations(long rows, long micros) {
             this.rows = rows;
             this.micros = micros;
         }
@@ -164,8 +164,8 @@ public final class OldKeys {
             }
             key = RowKeys.key(new KeyHash(slot, new Digest(digests[taken++] ^ Long.MIN_VALUE, random.nextLong())));
             keyLength = key.length;
-            value = ClaimRow.CODEC
-                    .encode(new ClaimRow(new Claim(new Digest(random.nextLong(), random.nextLong()), 0, micros), 0));
+            value = ReservationRow.CODEC
+                    .encode(new ReservationRow(new KeyReservation(new Digest(random.nextLong(), random.nextLong()), 0, micros), 0));
             valueLength = value.length;
             return this;
         }

@@ -24,7 +24,7 @@ public final class CostTrial {
     private static final int MERCHANTS = 40_000;
     private static final int PAYMENTS_PER_CHECKPOINT = 1_000_000;
     private static final int ACCOUNT_BYTES = 40;
-    private static final int CLAIM_BYTES = 30;
+    private static final int RESERVATION_BYTES = 30;
     private static final int RECORD_BYTES = 60;
 
     private final DurableStore store;
@@ -33,7 +33,7 @@ public final class CostTrial {
     private final int customers;
     private final int[] merchants = new int[1 << 16];
     private final int[] accounts = new int[2 * BATCH];
-    private final Keys claimKeys = new Keys();
+    private final Keys reserveKeys = new Keys();
     private final Keys resultKeys = new Keys();
     private final Keys stateKeys = new Keys();
     private final Keys accountKeys = new Keys();
@@ -81,13 +81,13 @@ public final class CostTrial {
 
     private void payBatch() {
         micros += 7_000;
-        claimKeys.clear();
+        reserveKeys.clear();
         accountKeys.clear();
         resultKeys.clear();
         stateKeys.clear();
         for (int i = 0; i < BATCH; i++) {
             key.putChar(0, (char) random.nextInt(4096)).putLong(2, random.nextLong()).putLong(10, random.nextLong());
-            claimKeys.add(key.array(), 0, 18);
+            reserveKeys.add(key.array(), 0, 18);
             if (full) {
                 resultKeys.add(key.putLong(0, micros).putLong(8, random.nextLong()).array(), 0, 24);
                 stateKeys.add(key.putLong(0, (store.lastPosition() + 2L * i) << Short.SIZE).array(), 0, 6);
@@ -97,7 +97,7 @@ public final class CostTrial {
             accountKeys.add(key.array(), 0, accountKey(accounts[2 * i]));
             accountKeys.add(key.array(), 0, accountKey(accounts[2 * i + 1]));
         }
-        store.prefetch(Table.CLAIMS, claimKeys);
+        store.prefetch(Table.CLAIMS, reserveKeys);
         store.prefetch(Table.ACCOUNTS, accountKeys);
         store.prefetch(Table.RESULTS, resultKeys);
         store.prefetch(Table.STATES, stateKeys);
@@ -111,10 +111,10 @@ public final class CostTrial {
         post(2 * i, 20);
         post(2 * i + 1, 40);
         long position = store.append(record.array(), 0, RECORD_BYTES);
-        System.arraycopy(claimKeys.bytes(), claimKeys.offset(i), key.array(), 0, 18);
+        System.arraycopy(reserveKeys.bytes(), reserveKeys.offset(i), key.array(), 0, 18);
         if (store.find(Table.CLAIMS, key.array(), 18, found)) throw new IllegalStateException("a new key was found");
         value.putLong(0, random.nextLong()).putLong(8, random.nextLong()).putLong(16, micros).putLong(24, position);
-        store.put(Table.CLAIMS, key.array(), 18, value.array(), 0, CLAIM_BYTES);
+        store.put(Table.CLAIMS, key.array(), 18, value.array(), 0, RESERVATION_BYTES);
         if (!full) return;
         System.arraycopy(resultKeys.bytes(), resultKeys.offset(i), key.array(), 0, 24);
         store.find(Table.RESULTS, key.array(), 24, found);

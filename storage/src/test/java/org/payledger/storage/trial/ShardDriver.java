@@ -16,7 +16,7 @@ import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.TransactionId;
@@ -37,7 +37,7 @@ final class ShardDriver {
     private static final int PAYMENTS_PER_CHECKPOINT = 1_000_000;
 
     /** A request that follows from its number, so that it can be retried later. */
-    private record Request(KeyHash key, Digest fingerprint, Order.Payment order) {}
+    private record Request(KeyHash key, Digest fingerprint, Operation.Payment operation) {}
 
     long nowMicros;
     private final DurableStore store;
@@ -110,16 +110,16 @@ final class ShardDriver {
         for (int i = 0; i < count; i++) {
             requests.add(request(firstNumber + i));
             Request request = requests.get(i);
-            commands.add(new Command.ClaimKey(request.key(), request.fingerprint(), 0, request.order()));
+            commands.add(new Command.ReserveKey(request.key(), request.fingerprint(), 0, request.operation()));
         }
         List<Reply> replies = apply(commands);
         List<TransactionId> ids = new ArrayList<>();
         for (int i = 0; i < count; i++) {
-            Order.Payment order = requests.get(i).order();
+            Operation.Payment operation = requests.get(i).operation();
             Recorded payment = replayed
                     ? ((Reply.Posted) replies.get(i)).recorded()
-                    : ((Reply.Paid) replies.get(i)).recorded(0, requests.get(i).key().prefix(), order);
-            require(payment.transaction().entryOf(order.customer()).amount() == -order.amount(), payment);
+                    : ((Reply.Paid) replies.get(i)).recorded(0, requests.get(i).key().prefix(), operation);
+            require(payment.transaction().entryOf(operation.customer()).amount() == -operation.amount(), payment);
             ids.add(payment.id());
         }
         return ids;
@@ -131,7 +131,7 @@ final class ShardDriver {
         long amount = random.nextLong(100, 20_000);
         return new Request(new KeyHash(random.nextInt(SlotMap.SLOTS), new Digest(random.nextLong(), random.nextLong())),
                 new Digest(random.nextLong(), random.nextLong()),
-                new Order.Payment(id("customer-", random.nextInt(customers)),
+                new Operation.Payment(id("customer-", random.nextInt(customers)),
                         id("merchant-", (int) Math.pow(MERCHANTS, random.nextDouble()) - 1), amount,
                         30 + amount * 29 / 1000, "USD", realistic ? metadata(random) : Metadata.NONE));
     }

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.gateway.calls.Unavailable;
-import org.payledger.ledger.shard.recovery.LostClaims;
+import org.payledger.ledger.shard.recovery.LostReservations;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.MemoryStore;
 import org.payledger.ledger.store.Table;
@@ -29,7 +29,7 @@ class ChargeFilesTest {
     /** The ledger that a restore makes of the same rows. It counts its forced quorums from 0 again. */
     private MemoryLedger restore() {
         synchronized (ledger) {
-            stores.forEach(LostClaims::restartCount);
+            stores.forEach(LostReservations::restartCount);
         }
         return new MemoryLedger(3, shard -> List.of(stores.get(shard)));
     }

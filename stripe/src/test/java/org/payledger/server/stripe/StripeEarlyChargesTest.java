@@ -15,7 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Split;
 import org.payledger.testkit.KnownIssue;
 
@@ -185,7 +185,7 @@ class StripeEarlyChargesTest extends StripeScript {
         sale.refund(100);
         rig.account.take();
         rig.node.post("/v1/accounts", "{'id':'late','kind':'merchant','currency':'USD'}");
-        var order = new Order.Sale(List.of(new Split(LATE, 500, 0)), false, "stripe", null, "USD", Metadata.NONE);
+        var order = new Operation.Sale(List.of(new Split(LATE, 500, 0)), false, "stripe", null, "USD", Metadata.NONE);
         rig.answers = query -> {
             if (query.path().equals("/v1/refunds")) rig.background.call(gateway -> gateway.submit(LATE, order)).join();
             return rig.account.answer(query);

@@ -55,8 +55,8 @@ class PartialArchivesTest {
                 "none")) {
             SmallLedgers.backupOf(second, backups);
             // As if the archive had been down during the first takeover.
-            for (Path claim : SmallLedgers.find(archive, "/claims/.*"))
-                Files.delete(claim);
+            for (Path fence : SmallLedgers.find(archive, "/claims/.*"))
+                Files.delete(fence);
             assertRefused(ledgers.restore("third", "--take-over", "--from", backups, "--archive", archive),
                     "names no archive", "--old-cluster-is-gone");
         }

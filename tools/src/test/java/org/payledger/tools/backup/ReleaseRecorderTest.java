@@ -93,7 +93,7 @@ class ReleaseRecorderTest {
         }
     }
 
-    /** Each node last made a checkpoint at another time, and dies at another time. Their witnesses survive. */
+    /** Each node last made a checkpoint at another time, and dies at another time. Their freshness markers survive. */
     @Test
     void aClusterKilledUnderLoad() throws Exception {
         try (TestCluster cluster = start(3,

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.payledger.client.LedgerClient;
 import org.payledger.server.archive.ArchiveSettings;
-import org.payledger.server.archive.Claims;
+import org.payledger.server.archive.ArchiveFences;
 import org.payledger.server.archive.ClusterArchive;
 import org.payledger.server.cluster.Maps;
 import org.payledger.server.config.NodeDirectory;
@@ -25,7 +25,7 @@ import org.payledger.storage.files.Disk;
 import org.payledger.tools.cluster.LocalCluster;
 import org.payledger.tools.cluster.TestCluster;
 
-/** What {@code restore --take-over} and {@code --copy} claim, choose and refuse. */
+/** What {@code restore --take-over} and {@code --copy} fence, choose and refuse. */
 @Timeout(240)
 class RestorePurposeTest {
     private final SmallLedgers ledgers;
@@ -62,13 +62,13 @@ class RestorePurposeTest {
             TestCluster.Run again = takeOver("second-drill", copy);
             assertThat(again.status()).as("%s", again).isZero();
             assertThat(again.out()).contains("replaces a copy");
-            assertThat(claims()).singleElement().matches(claim -> claim.startsWith(copy));
+            assertThat(fences()).singleElement().matches(fence -> fence.startsWith(copy));
             SmallLedgers.open(production, "bob");
         }
     }
 
     @Test
-    void claimsChooseTheClusterThatTookOver() throws Exception {
+    void fencesChooseTheClusterThatTookOver() throws Exception {
         Path old = stoppedCluster();
         assertThat(takeOver("second", archive).status()).isZero();
         try (TestCluster second = ledgers.start("second")) {
@@ -100,7 +100,7 @@ class RestorePurposeTest {
         Files.delete(SmallLedgers.spareOf(hole));
 
         assertRefused(ledgers.restore("copy", "--from", old), hole + " is missing", successor, "--as-of");
-        // A restore by 0.6.0 left no claim.
+        // A restore by 0.6.0 left no fence.
         Disk.deleteTree(old.resolve("claims"));
         TestCluster.Run refused = takeOver("third", old);
         assertRefused(refused, hole + " is missing", successor, "--as-of");
@@ -127,7 +127,7 @@ class RestorePurposeTest {
         try (TestCluster drill = ledgers.startRestored("drill", "--from", archive, "--archive", archive)) {
             archived(drill, "trial");
         }
-        assertThat(claims()).isEmpty();
+        assertThat(fences()).isEmpty();
         Disk.deleteTree(old);
         assertRefused(takeOver("new", archive), "only a copy", "cluster-copy-");
     }
@@ -143,7 +143,7 @@ class RestorePurposeTest {
         assertRefused(stale, archive.toString(), "--as-of");
         String time = stale.err().strip().replaceFirst("(?s).*--as-of ", "");
         assertThat(ledgers.restore("earlier", "--take-over", "--from", backups, "--as-of", time).status()).isZero();
-        assertThat(claims()).hasSize(1);
+        assertThat(fences()).hasSize(1);
 
         Disk.deleteTree(archive);
         assertRefused(ledgers.restore("new", "--take-over", "--from", backups), "--old-cluster-is-gone");
@@ -154,29 +154,29 @@ class RestorePurposeTest {
     }
 
     @Test
-    void theOperatorsWordStandsInOnlyForTheArchiveThatCannotBeClaimed() throws Exception {
+    void theOperatorsWordStandsInOnlyForTheArchiveThatCannotBeFenced() throws Exception {
         Path old = stoppedCluster();
         ClusterArchive ledger = ClusterArchive.in(new DirectoryStore(archive)).getFirst();
         new ClusterArchive(ledger.store(), "unwritable").begin(ledger.origin());
         Files.createSymbolicLink(archive.resolve("cluster-unwritable/claims"), Path.of("nowhere"));
 
         assertRefused(takeOver("new", old), "cluster-unwritable", "--old-cluster-is-gone");
-        assertThat(Claims.in(ledger).successor()).isEmpty();
+        assertThat(ArchiveFences.in(ledger).successor()).isEmpty();
 
         TestCluster.Run done = ledgers.restore("new", "--take-over", "--from", old, "--old-cluster-is-gone");
         assertThat(done.status()).as("%s", done).isZero();
         assertThat(done.err()).contains("cluster-unwritable");
-        assertThat(Claims.in(ledger).successor()).as("the claim in the archive that takes writes").isPresent();
+        assertThat(ArchiveFences.in(ledger).successor()).as("the fence in the archive that takes writes").isPresent();
     }
 
     @Test
-    void aTakeoverThatWritesNoClusterWithdrawsItsClaim() throws Exception {
+    void aTakeoverThatWritesNoClusterWithdrawsItsFence() throws Exception {
         stoppedCluster();
         Files.writeString(ledgers.root().resolve("new"), "in the way");
         TestCluster.Run run = takeOver("new", archive);
         assertRefused(run, "Making sure that the old cluster has stopped");
         assertThat(SmallLedgers.find(archive, "withdrawn")).hasSize(1);
-        assertThat(claims()).isEmpty();
+        assertThat(fences()).isEmpty();
         assertThat(SmallLedgers.find(archive, "origin")).hasSize(1);
         try (TestCluster old = ledgers.start("old")) {
             SmallLedgers.open(old, "bob");
@@ -230,7 +230,7 @@ class RestorePurposeTest {
     }
 
     @Test
-    void aTakeoverThatNeverRanDoesNotHideTheClusterThatItClaimed() throws Exception {
+    void aTakeoverThatNeverRanDoesNotHideTheClusterThatItFenced() throws Exception {
         TestCluster.command("init", "--dir", ledgers.root().resolve("old").toString(),
                 "127.0.0.1:" + LocalCluster.freePorts(2));
         try (TestCluster old = ledgers.start("old")) {
@@ -311,7 +311,7 @@ class RestorePurposeTest {
         return ledgers.restore(name, "--take-over", "--from", from, "--archive", archive);
     }
 
-    private List<Path> claims() throws IOException {
+    private List<Path> fences() throws IOException {
         return SmallLedgers.find(archive, "/claims/[^.]*");
     }
 

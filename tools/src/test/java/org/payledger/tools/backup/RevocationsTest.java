@@ -90,7 +90,7 @@ class RevocationsTest {
     }
 
     @Test
-    void aClaimLeadsToTheRevocationsOfTheClusterThatTookOver(@TempDir Path root) throws Exception {
+    void aFenceLeadsToTheRevocationsOfTheClusterThatTookOver(@TempDir Path root) throws Exception {
         var ledgers = new SmallLedgers(root);
         Path next = root.resolve("next");
         String leaked;

@@ -64,14 +64,14 @@ class TwoHistoriesTest {
         Disk.deleteTree(data);
         Files.move(earlier, data);
         // The machine reboots.
-        Disk.deleteTree(node.witness(node.readConfig()));
+        Disk.deleteTree(node.freshnessMarker(node.readConfig()));
         try (var cluster = new TestCluster(new LocalCluster(ledgers.root().resolve("only")))) {
             startUntilItSays(cluster, "have gone back in time");
             assertThat(paysOut(cluster, "second", Duration.ofSeconds(5))).isFalse();
-            TestCluster.Run order = TestCluster.command("cluster", "force-quorum", "--dir", node.root().toString(),
+            TestCluster.Run forceRequest = TestCluster.command("cluster", "force-quorum", "--dir", node.root().toString(),
                     "--accept-data-loss", "--archive=" + ledgers.archive(), "0");
-            assertThat(order.status()).as("%s", order).isZero();
-            cluster.turnRootOn(TestCluster.keyIn(order.out()));
+            assertThat(forceRequest.status()).as("%s", forceRequest).isZero();
+            cluster.turnRootOn(TestCluster.keyIn(forceRequest.out()));
 
             assertThat(first).isTrue();
             assertThat(paysOut(cluster, "second", Duration.ofSeconds(5))).isFalse();

@@ -36,7 +36,7 @@ class KubernetesTest {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path dir;
 
-    private final List<Path> witnesses = new ArrayList<>();
+    private final List<Path> freshnessMarkers = new ArrayList<>();
     private ControlPlane plane;
     private Kubelet kubelet;
     private int port;
@@ -56,8 +56,8 @@ class KubernetesTest {
     void stopEverything() throws IOException {
         kubelet.close();
         plane.close();
-        for (Path witness : witnesses)
-            Disk.deleteTree(witness);
+        for (Path freshnessMarker : freshnessMarkers)
+            Disk.deleteTree(freshnessMarker);
     }
 
     @Test
@@ -164,8 +164,8 @@ class KubernetesTest {
         kubelet.await(pod, READY);
         assertThat(kubelet.passes(pod, LIVE)).isTrue();
         var node = new NodeDirectory(kubelet.volumeOf(pod));
-        synchronized (witnesses) {
-            witnesses.add(node.witness(node.readConfig()));
+        synchronized (freshnessMarkers) {
+            freshnessMarkers.add(node.freshnessMarker(node.readConfig()));
         }
     }
 

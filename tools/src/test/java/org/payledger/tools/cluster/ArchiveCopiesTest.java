@@ -44,7 +44,7 @@ final class ArchiveCopiesTest {
     @EnumSource(names = {"UNDECIDED", "FAILED"})
     void itStopsWithTheNodesReason(Stage stage) {
         assertThatThrownBy(() -> fetch(() -> answerIfAsked(stage, RUNS))).isInstanceOf(CommandFailure.class)
-                .hasMessageContainingAll("no order has been given", stage.name());
+                .hasMessageContainingAll("no force request has been given", stage.name());
     }
 
     @ParameterizedTest
@@ -52,7 +52,7 @@ final class ArchiveCopiesTest {
     void itTakesNeitherSilenceNorAnEarlierAnswerForConsent(boolean runs) throws IOException {
         answer(Stage.DONE);
         assertThatThrownBy(() -> fetch(() -> polls++ == 0 || runs ? RUNS : Optional.empty()))
-                .hasMessageContainingAll("no order has been given", "has not said");
+                .hasMessageContainingAll("no force request has been given", "has not said");
         assertThat(request).doesNotExist();
     }
 

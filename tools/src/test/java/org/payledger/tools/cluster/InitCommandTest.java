@@ -65,7 +65,7 @@ class InitCommandTest {
     }
 
     @Test
-    void regionsOrderEveryShardAndKeepHistoryOnTheNodes() throws IOException {
+    void regionsForceRequestEveryShardAndKeepHistoryOnTheNodes() throws IOException {
         assertThat(
                 init(dir, "--regions y,z,x --archive s3://ledger/prod --shards 2 a.example@x b.example@y c.example@z")
                         .out())

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.payledger.client.LedgerClient;
-import org.payledger.consensus.ForceOrder;
+import org.payledger.consensus.ForceRequest;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Maps;
 import org.payledger.server.cluster.Member;
@@ -56,7 +56,7 @@ class LastCopyTest {
             Files.move(dir.resolve("cluster.json"), root.resolve("cluster.json"));
             assertThat(force(nodes, "--map", map.toString()).err()).contains("`--archive LOCATION`");
             assertThat(force(nodes, "--map", map.toString(), "--archive", dir.toString()).err())
-                    .contains("no order has been given", "has no log of the shard");
+                    .contains("no force request has been given", "has no log of the shard");
             TestCluster.Run forced = force(nodes, "--map", map.toString(), "--archive",
                     "none");
             assertThat(forced.status()).as(forced.err()).isZero();
@@ -122,15 +122,15 @@ class LastCopyTest {
             cluster.nodes().start(node);
     }
 
-    private static void assertDeclined(TestCluster.Run order, String why) {
-        assertThat(order.status()).as(order.out()).isNotZero();
-        assertThat(order.err()).contains(why, "restore a backup");
+    private static void assertDeclined(TestCluster.Run forceRequest, String why) {
+        assertThat(forceRequest.status()).as(forceRequest.out()).isNotZero();
+        assertThat(forceRequest.err()).contains(why, "restore a backup");
     }
 
     /** The other shard may still be electing when the command returns. */
     private static TestCluster.Run forceUntilDecided(LocalCluster nodes) {
-        TestCluster.Run order = force(nodes, "--archive=none");
-        return order.out().contains(ForceOrder.WAITS) ? forceUntilDecided(nodes) : order;
+        TestCluster.Run forceRequest = force(nodes, "--archive=none");
+        return forceRequest.out().contains(ForceRequest.WAITS) ? forceUntilDecided(nodes) : forceRequest;
     }
 
     private TestCluster startThreeNodes(int port) throws IOException, InterruptedException {

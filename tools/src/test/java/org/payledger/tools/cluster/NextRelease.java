@@ -36,15 +36,15 @@ final class NextRelease {
         var release = new NextRelease(Files.createDirectories(directory));
         String memo = ", " + SINCE + "(" + version + ")" + TEXT + "memo)";
         release.edit("ledger", "shard/state/RuleVersion", "(V0_2, [^;]*);", "$1, NEXT;");
-        release.edit("ledger", "model/Order", "(record Transfer\\(.*?exactly)\\)([^{]*\\{)", "$1" + memo + "$2"
+        release.edit("ledger", "model/Operation", "(record Transfer\\(.*?exactly)\\)([^{]*\\{)", "$1" + memo + "$2"
                 + "public Transfer(String f, String t, long a, String c, Metadata m, IfShort s, Long e) { this(f, t, a, c, m, s, e, null); }");
         release.edit("ledger", "model/Cause", "(record Transfer\\(.*?upTo)\\)([^{]*\\{)",
                 "$1" + memo + "$2 public Transfer(Metadata m, IfShort s, Long u) { this(m, s, u, null); }");
-        release.edit("ledger", "shard/orders/Orders",
-                "case Order.Transfer order ->(.*?new Cause.Transfer\\(.*?: null)",
-                "case Order.Transfer order -> header.follows(RuleVersion.NEXT) && order.amount() == " + UNLUCKY
-                        + " ? Reply.Refused.of(Refusal.Reason.NOT_REVERSIBLE) : $1, order.memo()");
-        release.edit("server", "api/Orders", "(only\\(\"from\", \"to\")(.*?new Order.Transfer\\(.*?)\\);",
+        release.edit("ledger", "shard/operations/Operations",
+                "case Operation.Transfer operation ->(.*?new Cause.Transfer\\(.*?: null)",
+                "case Operation.Transfer operation -> header.follows(RuleVersion.NEXT) && operation.amount() == " + UNLUCKY
+                        + " ? Reply.Refused.of(Refusal.Reason.NOT_REVERSIBLE) : $1, operation.memo()");
+        release.edit("server", "api/Operations", "(only\\(\"from\", \"to\")(.*?new Operation.Transfer\\(.*?)\\);",
                 "$1, \"memo\"$2, body.has(\"memo\") ? body.string(\"memo\") : null);");
         release.edit("server", "api/Documents", "(void transfer\\(.*?startObject\\(\\);)",
                 "$1 if (recorded.cause() instanceof Cause.Transfer(_, _, _, String memo) && memo != null)"

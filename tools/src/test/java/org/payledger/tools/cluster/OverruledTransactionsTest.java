@@ -40,12 +40,12 @@ class OverruledTransactionsTest {
             nodes.kill(0);
             nodes.kill(1);
             cluster.restartUntilItListens(2);
-            TestCluster.Run order = TestCluster.command("cluster", "force-quorum", "--dir",
+            TestCluster.Run forceRequest = TestCluster.command("cluster", "force-quorum", "--dir",
                     nodes.directory(2).root().toString(),
                     "--accept-data-loss", "--archive=none", "0");
-            assertThat(order.status()).isZero();
+            assertThat(forceRequest.status()).isZero();
             if (isReplaced) {
-                cluster.turnRootOn(TestCluster.keyIn(order.out()));
+                cluster.turnRootOn(TestCluster.keyIn(forceRequest.out()));
                 for (int node = 0; node < 2; node++) {
                     cluster.run("cluster", "replace", "" + node, "127.0.0.1:" + LocalCluster.freePorts(2));
                     nodes.start(3 + node);

@@ -60,7 +60,7 @@ class PathsTest {
         assertThat(Disk.list(far)).containsExactly(far.resolve("inner"));
     }
 
-    /** The name of a node's witness depends on its path, and must not change at an upgrade. */
+    /** The name of a node's freshness marker depends on its path, and must not change at an upgrade. */
     @Test
     void aNodesPathKeepsTheLinksThatItDoesNotLeave() throws IOException {
         Files.createDirectory(link.resolve("bin"));

@@ -20,7 +20,7 @@ class StatedTermsTest {
     private Path dir;
 
     @Test
-    void anOrderNamesTheArchiveAndPrefersForOneShardAtATime() throws Exception {
+    void aForceRequestNamesTheArchiveAndPrefersForOneShardAtATime() throws Exception {
         try (var cluster = TestCluster.start(dir, 3, 2)) {
             cluster.awaitStatus(status -> status.path("shards").valueStream()
                     .allMatch(shard -> shard.path("caught_up").size() == 3));

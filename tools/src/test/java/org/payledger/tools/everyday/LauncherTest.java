@@ -46,7 +46,7 @@ class LauncherTest {
             assertThat(TestCluster.command("up", "--temporary", "--dir", root.toString()).err()).contains("in use");
             assertThat(TestCluster.command("up", "--temporary", "--dir", dir.toString()).err()).contains("not empty");
             NodeDirectory node = NodeDirectory.of(root, 0);
-            assertThat(node.witness(node.readConfig())).startsWithRaw(root);
+            assertThat(node.freshnessMarker(node.readConfig())).startsWithRaw(root);
 
             ProcessHandle child = up.children().findFirst().orElseThrow();
             up.destroyForcibly();

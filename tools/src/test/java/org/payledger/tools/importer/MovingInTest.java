@@ -104,11 +104,11 @@ class MovingInTest {
 
             nodes.kill(1);
             nodes.kill(2);
-            TestCluster.Run order = TestCluster.command("cluster", "force-quorum", "--dir",
+            TestCluster.Run forceRequest = TestCluster.command("cluster", "force-quorum", "--dir",
                     nodes.directory(0).root().toString(),
                     "--accept-data-loss", "--archive", move.archive().toString(), "0", "1", "2");
-            assertThat(order.status()).as("%s", order).isZero();
-            cluster.turnRootOn(TestCluster.keyIn(order.out()));
+            assertThat(forceRequest.status()).as("%s", forceRequest).isZero();
+            cluster.turnRootOn(TestCluster.keyIn(forceRequest.out()));
             old.assertOldKeysPayNothing();
             old.assertHistory();
             assertThat(old.ledger().payment(first.id())).contains(first);

@@ -142,7 +142,7 @@ final class ArchiveIdentityTest {
     }
 
     @Test
-    void nodesThatEachSeeTheirOwnNewArchiveClaimNothingAndSaySo() {
+    void nodesThatEachSeeTheirOwnNewArchiveFenceNothingAndSaySo() {
         List<SimulatedStore> own = Stream.generate(() -> new SimulatedStore(() -> 0)).limit(3).toList();
         archive.bucket.apart.put("s3://new", own::get);
         script.change(0, map -> map.withArchive(new ArchiveSettings("s3://new", 1)));

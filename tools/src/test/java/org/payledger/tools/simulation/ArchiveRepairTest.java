@@ -184,7 +184,7 @@ final class ArchiveRepairTest {
     }
 
     @Test
-    void soDoesAnOrderToForceAQuorum() throws IOException {
+    void soDoesARequestToForceAQuorum() throws IOException {
         archive.depositAndShip();
         archive.script.kill(2);
         List<String> kept = archive.store.namesWith("/log/");

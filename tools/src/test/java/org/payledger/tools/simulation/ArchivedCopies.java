@@ -27,7 +27,7 @@ import org.payledger.server.shipping.CopyRequest;
 import org.payledger.simulator.Machine;
 import org.payledger.tools.simulation.Durability.StoredLog;
 
-/** Before an order, has one of a shard's replicas take whatever more the archive holds, as {@code force-quorum} does. */
+/** Before a force request, has one of a shard's replicas take whatever more the archive holds, as {@code force-quorum} does. */
 final class ArchivedCopies {
     private record Asked(NodeProcess node, CopyRequest request, long atNanos) {}
 
@@ -35,7 +35,7 @@ final class ArchivedCopies {
     private final RandomGenerator random;
     private final Map<Integer, Asked> asked = new HashMap<>();
     private final Map<Integer, ArchiveTerms> terms = new HashMap<>();
-    /** The answers that a command has read, or that have excused an order. */
+    /** The answers that a command has read, or that have excused a force request. */
     private final Map<Holder, CopyRequest.Answer> heard = new HashMap<>();
     /** As of the last look before an answer, since the seed may do further damage between that answer and the next look. */
     private final Set<Holder> incomparable = new HashSet<>();
@@ -48,7 +48,7 @@ final class ArchivedCopies {
         this.random = random;
     }
 
-    /** Call it until it says that the order may be given. Half of the time the operator does without the archive, as after a refusal. */
+    /** Call it until it says that the force request may be given. Half of the time the operator does without the archive, as after a refusal. */
     boolean areFetched(int shard, List<Holder> copies) {
         if (cluster.map().archive() == null || copies.isEmpty()) return true;
         try {
@@ -185,7 +185,7 @@ final class ArchivedCopies {
                         extent -> extent.damage() == null && (extent.last() == null || extent.last().last() <= index));
     }
 
-    /** Whether the present lineage has claimed the shard after a copy's, in a sound archive that the copy's node knows of. */
+    /** Whether the present lineage has fenced the shard after a copy's, in a sound archive that the copy's node knows of. */
     boolean bars(Holder copy) {
         try {
             ArchiveSettings settings = Maps.load(cluster.directoryOf(copy)).current().archive();
@@ -195,8 +195,8 @@ final class ArchivedCopies {
         }
         Lineage own = cluster.lineages.logOf(copy).lineage();
         return cluster.lineages.latestOf(copy.shard())
-                .filter(present -> cluster.lineages.isClaimed(copy.shard(), present)).isPresent()
-                && (own.forcedQuorums() == 0 || cluster.lineages.isClaimed(copy.shard(), own));
+                .filter(present -> cluster.lineages.isFenced(copy.shard(), present)).isPresent()
+                && (own.forcedQuorums() == 0 || cluster.lineages.isFenced(copy.shard(), own));
     }
 
     /** The last entry of a lineage that the archive has, or 0 if another lineage has taken the archive over. */

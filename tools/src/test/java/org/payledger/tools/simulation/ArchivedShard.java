@@ -6,7 +6,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.AutoClose;
 import org.payledger.server.archive.ClusterArchive;
 
-/** The set-up of tests of the archive's claims: one shard on three nodes, with one deposit that the archive holds. */
+/** The set-up of tests of the archive's fences: one shard on three nodes, with one deposit that the archive holds. */
 abstract class ArchivedShard {
     static final String MOVED = "s3://moved";
 

@@ -162,7 +162,7 @@ final class Archives {
             try {
                 long asOf = limit == Long.MAX_VALUE ? planner.newest().point().timeMicros() : time;
                 if (restoreAsOf(planner, asOf, false, backups, history, log))
-                    cluster.diary.reached.add(Rare.RESTORED_IN_PLACE_OF_AN_ORDER);
+                    cluster.diary.reached.add(Rare.RESTORED_IN_PLACE_OF_A_FORCE_REQUEST);
                 return;
             } catch (IOException | UncheckedIOException e) {
                 String message = String.valueOf(e.getMessage());
@@ -184,8 +184,8 @@ final class Archives {
                 || (forcingsWhenRestorable > 0 && !cluster.diary.reached.contains(Rare.FORCED_ON_A_RIVAL));
     }
 
-    /** Whether it held no time yet when a shard obeyed an order that parted, and its first was later than this one. */
-    private boolean beganAfterOrdersParted(long timeMicros) {
+    /** Whether it held no time yet when a shard obeyed a force request that parted, and its first was later than this one. */
+    private boolean beganAfterForceRequestsParted(long timeMicros) {
         return timeMicros < firstHeldMicros && cluster.lineages.parted().stream()
                 .anyMatch(shard -> cluster.lineages.forcedShards().indexOf(shard) < forcingsWhenRestorable);
     }
@@ -233,7 +233,7 @@ final class Archives {
                 history, log);
         if (earlier.isEmpty()) return true;
         OptionalLong held = latestIn(planner, earlier.getAsLong());
-        Aftermath.require(held.isPresent() || isAShardDamaged() || beganAfterOrdersParted(earlier.getAsLong()),
+        Aftermath.require(held.isPresent() || isAShardDamaged() || beganAfterForceRequestsParted(earlier.getAsLong()),
                 "the archive holds the time that a stranded restore names, unless it began after that");
         return held.isPresent() && restoreAsOf(planner, held.getAsLong(), false, backups, history, log);
     }

@@ -107,7 +107,7 @@ final class Backups {
     /**
      * The restored ledger holds the first one's journals up to the point's time, replays their keys, and has sound books.
      *
-     * @return an earlier time, if orders had parted by the point's and the restored ledger says to restore that instead
+     * @return an earlier time, if force requests had parted by the point's and the restored ledger says to restore that instead
      */
     OptionalLong check(Source source, History original, Consumer<String> log) {
         OptionalLong earlier = check(source, original, log, Deferral.NONE, random);

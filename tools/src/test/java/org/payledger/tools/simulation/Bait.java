@@ -37,7 +37,7 @@ final class Bait {
     }
 
     void lay(List<Integer> doomed, List<Integer> survivors) {
-        // A deposed leader logs only the first few, and pays in the entry of the claim only if the key has its payer's tag.
+        // A deposed leader logs only the first few, and pays in the entry of the reservation only if the key has its payer's tag.
         boolean aimsAtATail = random.nextBoolean();
         for (int left = REQUESTS; left > 0; left--) {
             String name = "bait-" + random.nextInt(1 << 30);
@@ -59,7 +59,7 @@ final class Bait {
         }
     }
 
-    /** As the runbook has it, after an order. */
+    /** As the runbook has it, after a force request. */
     void sendAgain() {
         laid.forEach(this::sendOnce);
     }

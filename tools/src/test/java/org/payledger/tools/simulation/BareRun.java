@@ -83,7 +83,7 @@ final class BareRun {
             if (!shard.matchesAFollower()) throw new AssertionError("A follower makes other rows than its leader");
             Rare.findIn(shard.commands(), diary);
         }
-        return new Run.Result(scheduler.trace(), diary.reached, diary.orders, history.exchanges().size(),
+        return new Run.Result(scheduler.trace(), diary.reached, diary.forceRequests, history.exchanges().size(),
                 Duration.ofNanos(scheduler.nowNanos()));
     }
 

@@ -12,9 +12,9 @@ final class BareShardsTest {
     @Test
     void keepsEveryPromiseAndReachesEveryRareState() {
         List<Run.Result> results = LongStream.range(0, 200).parallel().mapToObj(BareRun::of).toList();
-        // About one seed in 200 redirects a claim, so that is left to longer runs.
+        // About one seed in 200 redirects a reservation, so that is left to longer runs.
         assertThat(results.stream().flatMap(result -> result.reached().stream()))
-                .containsAll(Rare.OF_BARE_SHARDS.stream().filter(state -> state != Rare.CLAIM_REDIRECTED).toList());
+                .containsAll(Rare.OF_BARE_SHARDS.stream().filter(state -> state != Rare.RESERVATION_REDIRECTED).toList());
     }
 
     @Test

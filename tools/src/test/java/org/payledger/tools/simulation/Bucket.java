@@ -75,7 +75,7 @@ final class Bucket {
         return damaged.stream().anyMatch(name -> name.contains(namePart));
     }
 
-    /** Whether a node may have failed in its last reading of the claims. */
+    /** Whether a node may have failed in its last reading of the fences. */
     boolean hasFailedLately(int node) {
         return failedNanos.getOrDefault(node, Long.MIN_VALUE) > scheduler.nowNanos()
                 - chunkEvery.plusSeconds(1).toNanos();

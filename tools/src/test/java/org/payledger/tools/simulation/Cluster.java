@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Consensus;
-import org.payledger.consensus.ForceOrder;
+import org.payledger.consensus.ForceRequest;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.consensus.ReplicaStatus.Phase;
 import org.payledger.ledger.gateway.Gateway;
@@ -229,9 +229,9 @@ final class Cluster {
         install(id, Objects.requireNonNull(installed.get(id)), null);
     }
 
-    /** Gives the order as an operator does whose map is no later than the node's first. */
-    void order(int id, int shard, List<Integer> gone) {
-        order(id, shard, gone, firstMapOf(id));
+    /** Gives the force request as an operator does whose map is no later than the node's first. */
+    void requestForce(int id, int shard, List<Integer> gone) {
+        requestForce(id, shard, gone, firstMapOf(id));
     }
 
     ClusterMap firstMapOf(int id) {
@@ -244,20 +244,20 @@ final class Cluster {
         return new ArchiveTerms(settings == null ? ArchiveTerms.NONE : settings.location(), preference);
     }
 
-    void order(int id, int shard, List<Integer> gone, @Nullable ClusterMap operators) {
-        order(id, shard, gone, operators, naming(map(), null));
+    void requestForce(int id, int shard, List<Integer> gone, @Nullable ClusterMap operators) {
+        requestForce(id, shard, gone, operators, naming(map(), null));
     }
 
-    /** Leaves an order to force a quorum, as the command does, unless the node has no replica of the shard. */
-    void order(int id, int shard, List<Integer> gone, @Nullable ClusterMap operators, ArchiveTerms terms) {
+    /** Leaves a request to force a quorum, as the command does, unless the node has no replica of the shard. */
+    void requestForce(int id, int shard, List<Integer> gone, @Nullable ClusterMap operators, ArchiveTerms terms) {
         wasRecovered = true;
         boolean unused = Stream.concat(Stream.ofNullable(up(id)).map(NodeProcess::map), Stream.ofNullable(operators))
                 .max(Comparator.comparingLong(ClusterMap::version))
                 .filter(map -> shard < map.placements().size() && map.isNew(shard)).isPresent();
-        var order = new ForceOrder(gone, unused, null, operators == null ? null : Maps.text(operators), terms.text());
-        if (plan.losesWrites() && !invariants.mayBeRotten(id)) lineages.noteOrder(new Holder(id, shard));
+        var forceRequest = new ForceRequest(gone, unused, null, operators == null ? null : Maps.text(operators), terms.text());
+        if (plan.losesWrites() && !invariants.mayBeRotten(id)) lineages.noteForceRequest(new Holder(id, shard));
         try {
-            Consensus.forceQuorum(NodeProcess.directoryOn(machine(id).disk()).consensus(), shard, order);
+            Consensus.forceQuorum(NodeProcess.directoryOn(machine(id).disk()).consensus(), shard, forceRequest);
         } catch (NoSuchFileException _) {
             diary.note("node " + id + " has no replica of shard " + shard);
         } catch (IOException e) {
@@ -265,13 +265,13 @@ final class Cluster {
         }
     }
 
-    boolean hasUnreadOrder(Holder copy) {
-        return Consensus.hasOrder(directoryOf(copy).consensus(), copy.shard());
+    boolean hasUnreadForceRequest(Holder copy) {
+        return Consensus.hasForceRequest(directoryOf(copy).consensus(), copy.shard());
     }
 
-    Optional<String> answerToOrder(Holder copy) {
+    Optional<String> answerToForceRequest(Holder copy) {
         try {
-            return Consensus.answerToOrder(directoryOf(copy).consensus(), copy.shard());
+            return Consensus.answerToForceRequest(directoryOf(copy).consensus(), copy.shard());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

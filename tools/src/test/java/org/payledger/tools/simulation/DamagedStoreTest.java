@@ -21,7 +21,7 @@ import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.shard.state.GuardedStore;
@@ -103,12 +103,12 @@ final class DamagedStoreTest {
         int dead = (leader + 1) % 3;
         cluster.machine(dead).kill();
         spoil(leader, unreadable);
-        var reversal = new Order.Reversal(old.id(), Metadata.NONE);
+        var reversal = new Operation.Reversal(old.id(), Metadata.NONE);
         Outcome<Recorded> reversed = call(gateway -> gateway.submit("back", reversal));
         assertThat(reversed).isInstanceOf(Outcome.Applied.class);
         cluster.scheduler.runFor(Duration.ofMinutes(1));
         var later = start(
-                gateway -> gateway.submit("later", new Order.Transfer("bob", "ann", 1, "USD", Metadata.NONE)));
+                gateway -> gateway.submit("later", new Operation.Transfer("bob", "ann", 1, "USD", Metadata.NONE)));
         assertThat(cluster.await(later::isDone, Duration.ofSeconds(1))).isTrue();
         assertThat(later.join()).isInstanceOf(Outcome.Applied.class);
         assertThat(host(leader).fitness().problem()).contains("journal-");
@@ -140,12 +140,12 @@ final class DamagedStoreTest {
     }
 
     private void assertThatAFailedReversalStopsNoOtherWrite() {
-        var reversal = start(gateway -> gateway.submit("back", new Order.Reversal(old.id(), Metadata.NONE)));
+        var reversal = start(gateway -> gateway.submit("back", new Operation.Reversal(old.id(), Metadata.NONE)));
         cluster.demand("an outcome", reversal::isDone);
         assertThat(reversal).isCompletedExceptionally();
         cluster.scheduler.runFor(Duration.ofMinutes(1));
         var later = start(
-                gateway -> gateway.submit("later", new Order.Transfer("bob", "ann", 1, "USD", Metadata.NONE)));
+                gateway -> gateway.submit("later", new Operation.Transfer("bob", "ann", 1, "USD", Metadata.NONE)));
         cluster.demand("an outcome", later::isDone);
         assertThat(later).isCompleted();
     }
@@ -155,7 +155,7 @@ final class DamagedStoreTest {
         int follower = (leader + 1) % 3;
         cluster.machine((leader + 2) % 3).kill();
         spoil(follower, false);
-        var again = new Order.Transfer("ann", "bob", 1, "USD", Metadata.NONE);
+        var again = new Operation.Transfer("ann", "bob", 1, "USD", Metadata.NONE);
         Outcome<Recorded> replay = call(gateway -> gateway.submit("key-70", again));
         assertThat(replay).isEqualTo(new Outcome.Applied<>(old, true));
         transfer();
@@ -246,7 +246,7 @@ final class DamagedStoreTest {
     private Recorded transfer() {
         String key = "key-" + keys++;
         return ((Outcome.Applied<Recorded>) call(
-                gateway -> gateway.submit(key, new Order.Transfer("ann", "bob", 1, "USD", Metadata.NONE)))).value();
+                gateway -> gateway.submit(key, new Operation.Transfer("ann", "bob", 1, "USD", Metadata.NONE)))).value();
     }
 
     private ShardHost host(int node) {

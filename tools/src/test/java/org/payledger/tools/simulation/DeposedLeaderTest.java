@@ -26,7 +26,7 @@ import org.payledger.tools.chaos.history.Operation.OpenAccount;
 import org.payledger.tools.chaos.history.Operation.Pay;
 import org.payledger.tools.chaos.history.Reply;
 
-/** Shard 1's leader is cut off. The others claim keys whose payments are made on shard 0, and are then lost. */
+/** Shard 1's leader is cut off. The others reserve keys whose payments are made on shard 0, and are then lost. */
 final class DeposedLeaderTest {
     /** The leader's last tick comes at different points of the others' work. */
     @ParameterizedTest

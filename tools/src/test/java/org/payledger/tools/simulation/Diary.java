@@ -47,8 +47,8 @@ final class Diary implements AutoCloseable {
     }
 
     final Set<Rare> reached = EnumSet.noneOf(Rare.class);
-    /** What came of the orders that followed a loss. */
-    final Map<Fate, Integer> orders = new EnumMap<>(Fate.class);
+    /** What came of the force requests that followed a loss. */
+    final Map<Fate, Integer> forceRequests = new EnumMap<>(Fate.class);
 
     /** The shards of which a node has begun, or been asked, to rebuild a replica from the archive. */
     final Set<Integer> rebuiltFromArchive = new HashSet<>();

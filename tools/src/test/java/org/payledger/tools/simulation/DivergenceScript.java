@@ -15,7 +15,7 @@ import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.shard.state.RowKeys;
@@ -53,7 +53,7 @@ abstract class DivergenceScript {
         for (String id : List.of("ann", "bob"))
             call(gateway -> gateway.createAccount(new AccountDefinition(id, AccountKind.CUSTOMER, "USD", 500, 0)));
         transfer = ((Outcome.Applied<Recorded>) call(
-                gateway -> gateway.submit("t", new Order.Transfer("ann", "bob", 100, "USD", Metadata.NONE)))).value();
+                gateway -> gateway.submit("t", new Operation.Transfer("ann", "bob", 100, "USD", Metadata.NONE)))).value();
         assertThat(reverse("first")).isInstanceOf(Outcome.Applied.class);
         cluster.scheduler.runFor(Duration.ofSeconds(1));
     }
@@ -67,7 +67,7 @@ abstract class DivergenceScript {
         alter(node, store -> store.delete(Table.STATES, RowKeys.position(transfer.position())));
     }
 
-    static List<byte[]> claimsIn(Store store) {
+    static List<byte[]> reservationsIn(Store store) {
         List<byte[]> keys = new ArrayList<>();
         store.scan(Table.CLAIMS, new byte[0], (key, _) -> keys.add(key.clone()));
         return keys;
@@ -75,7 +75,7 @@ abstract class DivergenceScript {
 
     void copyFromTheLeader(int node) {
         cluster.machine(node).kill();
-        cluster.demand("the benching", () -> host(leader).replica().status().benched().contains(node));
+        cluster.demand("the deactivation", () -> host(leader).replica().status().deactivated().contains(node));
         for (int i = 0; i < 3; i++) {
             cluster.scheduler.runFor(Duration.ofSeconds(3));
             // A leader that finds a wrong row of its own meanwhile hands over to its copy.
@@ -112,7 +112,7 @@ abstract class DivergenceScript {
     }
 
     Function<Gateway, CompletableFuture<Outcome<Recorded>>> reversal(String key) {
-        return gateway -> gateway.submit(key, new Order.Reversal(transfer.id(), Metadata.NONE));
+        return gateway -> gateway.submit(key, new Operation.Reversal(transfer.id(), Metadata.NONE));
     }
 
     ShardHost host(int node) {

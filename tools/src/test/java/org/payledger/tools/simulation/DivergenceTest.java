@@ -14,10 +14,10 @@ import org.payledger.ledger.gateway.accounts.Balance;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
-import org.payledger.ledger.shard.keys.ClaimRow;
+import org.payledger.ledger.shard.keys.ReservationRow;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.Table;
 import org.payledger.testkit.KnownIssue;
@@ -69,7 +69,7 @@ final class DivergenceTest extends DivergenceScript {
         Metadata large = new Metadata(
                 IntStream.range(0, 20).mapToObj(i -> new Metadata.Label("label" + i, "x".repeat(500))).toList());
         Function<String, Outcome<Recorded>> pay = id -> call(
-                gateway -> gateway.submit(id, new Order.Transfer("funding:USD", id, 1, "USD", large)));
+                gateway -> gateway.submit(id, new Operation.Transfer("funding:USD", id, 1, "USD", large)));
         long before = ((Outcome.Applied<Recorded>) pay.apply("ann")).value().time();
         assertThat(ids.stream().map(pay).toList()).allMatch(Outcome.Applied.class::isInstance);
         for (int node : cluster.ids())
@@ -84,24 +84,24 @@ final class DivergenceTest extends DivergenceScript {
     @Test
     void aLeaderReplaysNoResultThatTheMajorityLacks() {
         alter(leader, store -> {
-            for (byte[] key : claimsIn(store)) {
-                ClaimRow row = ClaimRow.CODEC.decode(requireNonNull(store.get(Table.CLAIMS, key)));
-                store.put(Table.CLAIMS, key, ClaimRow.CODEC.encode(new ClaimRow(row.claim(), transfer.position())));
+            for (byte[] key : reservationsIn(store)) {
+                ReservationRow row = ReservationRow.CODEC.decode(requireNonNull(store.get(Table.CLAIMS, key)));
+                store.put(Table.CLAIMS, key, ReservationRow.CODEC.encode(new ReservationRow(row.reservation(), transfer.position())));
             }
         });
         assertThat(((Outcome.Applied<Recorded>) reverse("first")).value().id()).isNotEqualTo(transfer.id());
     }
 
     @Test
-    void aMoveOfSlotsTakesAlongTheClaimsThatOnlyItsLeaderLacks() {
-        var order = new Order.Transfer("funding:USD", "bob", 1, "USD", Metadata.NONE);
+    void aMoveOfSlotsTakesAlongTheReservationsThatOnlyItsLeaderLacks() {
+        var operation = new Operation.Transfer("funding:USD", "bob", 1, "USD", Metadata.NONE);
         List<String> keys = IntStream.range(0, 16).mapToObj(i -> "key-" + i).toList();
-        keys.forEach(key -> call(gateway -> gateway.submit(key, order)));
-        alter(leader, store -> claimsIn(store).forEach(key -> store.delete(Table.CLAIMS, key)));
-        cluster.demand("the order", requireNonNull(cluster.up(leader)).change(map -> map.withShards(2))::isDone);
+        keys.forEach(key -> call(gateway -> gateway.submit(key, operation)));
+        alter(leader, store -> reservationsIn(store).forEach(key -> store.delete(Table.CLAIMS, key)));
+        cluster.demand("the force request", requireNonNull(cluster.up(leader)).change(map -> map.withShards(2))::isDone);
         cluster.demand("the move", () -> cluster.map().slots().shards() == 2 && cluster.map().areSlotsEven());
         for (String key : keys)
-            assertThat(call(gateway -> gateway.submit(key, order)).replayed()).as(key).isTrue();
+            assertThat(call(gateway -> gateway.submit(key, operation)).replayed()).as(key).isTrue();
     }
 
     @Test

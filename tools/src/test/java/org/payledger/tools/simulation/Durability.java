@@ -69,7 +69,7 @@ final class Durability {
      * The last index that would survive, or 0 without a replica. It throws if the files would be damaged.
      *
      * @param serves whether the replica has caught up. Its log must then be its own, undamaged, and as long as its
-     *     witness says
+     *     freshness marker says
      */
     static long survivingIndex(Machine machine, int shard, boolean serves) throws IOException {
         Path replica = replicaOn(machine, shard);
@@ -81,9 +81,9 @@ final class Durability {
             if (log.firstIndex() > checkpoint.index() + 1) throw new IOException("no checkpoint reaches the log");
             if (serves && log.node() != machine.number()) throw new IOException("it is the log of node " + log.node());
             if (serves && log.state().damaged()) throw new IOException("the log is marked as damaged");
-            var witness = new DiskFreshnessMarker(NodeProcess.witnessesOn(machine).resolve("group-" + shard),
+            var freshnessMarker = new DiskFreshnessMarker(NodeProcess.freshnessMarkersOn(machine).resolve("group-" + shard),
                     Long.toString(machine.bootId()));
-            if (serves && witness.judge(log, 0) == DiskFreshnessMarker.Finding.OLD)
+            if (serves && freshnessMarker.judge(log, 0) == DiskFreshnessMarker.Finding.OLD)
                 throw new IOException("the log has lost a write");
             Position last = log.last();
             return Math.max(checkpoint.index(), last == null ? 0 : last.index());

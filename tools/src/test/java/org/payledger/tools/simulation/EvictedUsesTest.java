@@ -123,22 +123,22 @@ final class EvictedUsesTest {
         script.awaitWell();
     }
 
-    /** No order may be obeyed while the archive is down, so one that meets such a fault is given again. */
+    /** No force request may be obeyed while the archive is down, so one that meets such a fault is given again. */
     private void force() {
         script.awaitWell();
         script.kill(1, 2);
         script.runFor(8);
         int shards = cluster.map().slots().shards();
-        for (int orders = 1; unled(shards).length > 0; orders++) {
-            assertThat(orders).as("the orders").isLessThan(10);
+        for (int forceRequests = 1; unled(shards).length > 0; forceRequests++) {
+            assertThat(forceRequests).as("the force requests").isLessThan(10);
             Arrays.stream(unled(shards))
-                    .forEach(shard -> cluster.order(0, shard, List.of(1, 2), script.recorded, script.terms()));
+                    .forEach(shard -> cluster.requestForce(0, shard, List.of(1, 2), script.recorded, script.terms()));
             var failed = new HashSet<Integer>();
             boolean obeyed = cluster.await(() -> {
                 failed.addAll(cluster.bucket.failing.keySet());
                 return unled(shards).length == 0;
             }, Duration.ofSeconds(15));
-            assertThat(obeyed || failed.contains(0)).as("the order is obeyed: %s", cluster).isTrue();
+            assertThat(obeyed || failed.contains(0)).as("the force request is obeyed: %s", cluster).isTrue();
             for (int shard : unled(shards))
                 assertThat(script.problem(0, shard)).contains("The archive of shard");
         }

@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** What came of an order to force a quorum. Those with words are the reasons for which it may be declined. */
+/** What came of a request to force a quorum. Those with words are the reasons for which it may be declined. */
 enum Fate {
     OBEYED(null), NEEDS_THE_ARCHIVE("The archive of shard"),
     /** Its node was restarted or lost first, or its copy was set aside. */
@@ -14,7 +14,7 @@ enum Fate {
     ANOTHER_SHARD_LACKS("runs without"),
     SHARD_IS_GONE("no replica of shard"), HOLDS_NOTHING("holds nothing"),
     PEER_HAS_MORE("has more of its log"), PEER_IS_REBUILT("being rebuilt"),
-    PEER_HAS_THE_ORDER("a better claim"),
+    PEER_HAS_THE_FORCE_REQUEST("a better proposal"),
     RIVAL_RUNS("from another forced quorum. Stop"), HAS_A_LEADER("leads it|knows a leader"),
     NODE_IS_SILENT("do not answer"), NODE_IS_BACK("taken for gone"),
     PAUSED("pause"), TOOK_THE_ARCHIVES_COPY("loading a checkpoint|before it started");
@@ -28,7 +28,7 @@ enum Fate {
     static Fate ofDecline(String why) {
         return Arrays.stream(values())
                 .filter(fate -> fate.words != null && Pattern.compile(fate.words).matcher(why).find())
-                .findFirst().orElseThrow(() -> new AssertionError("An order is declined for no known reason: " + why));
+                .findFirst().orElseThrow(() -> new AssertionError("A force request is declined for no known reason: " + why));
     }
 
     /** Whether its peers or its check turned it down. */
@@ -37,7 +37,7 @@ enum Fate {
                 && this != TOOK_THE_ARCHIVES_COPY;
     }
 
-    /** Whether the same order would be declined again, until some node returns. */
+    /** Whether the same force request would be declined again, until some node returns. */
     boolean lasts() {
         return compareTo(LACKS_A_HANDOVER) >= 0 && compareTo(PEER_IS_REBUILT) <= 0;
     }

@@ -41,7 +41,7 @@ final class ForcedArchiveTest {
     }
 
     @Test
-    void theNodeDeclinesAnOrderUntilItsReplicaHasFetchedTheArchive() throws IOException {
+    void theNodeDeclinesAForceRequestUntilItsReplicaHasFetchedTheArchive() throws IOException {
         payAndLoseTheOthers();
         assertDeclined("the replica lacks some of that");
         assertForcedWith(2);
@@ -242,7 +242,7 @@ final class ForcedArchiveTest {
     }
 
     private void assertDeclined(String reason) {
-        script.orderWithMap(2, 0);
+        script.requestForceWithMap(2, 0);
         script.assertDeclined(2, 0, reason);
     }
 

@@ -27,14 +27,14 @@ final class ForcedBeforeFinalizingTest {
     private static final int LATEST = ClusterVersions.THIS_RELEASE.newest();
 
     @Test
-    void theOrderIsDeclinedWhileAnyNodeIsPaused() {
+    void theForceRequestIsDeclinedWhileAnyNodeIsPaused() {
         try (var script = twoShards()) {
             Cluster cluster = script.cluster;
             SimulatedProcess paused = requireNonNull(cluster.machine(2).process());
             paused.pause();
             LOST.forEach(script::kill);
             script.runFor(8);
-            cluster.order(3, 1, LOST);
+            cluster.requestForce(3, 1, LOST);
             script.runFor(15);
             assertThat(cluster.leadersOf(1)).isEmpty();
             assertThat(cluster.status(3, 1).orElseThrow().problem()).contains("2");
@@ -45,15 +45,15 @@ final class ForcedBeforeFinalizingTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void anOrderThatCallsAPausedNodeGoneFinalizesBeforeItMends(boolean survivorRestarts) {
+    void aForceRequestThatCallsAPausedNodeGoneFinalizesBeforeItMends(boolean survivorRestarts) {
         try (var script = twoShards()) {
             Cluster cluster = script.cluster;
             SimulatedProcess paused = requireNonNull(cluster.machine(2).process());
             paused.pause();
             LOST.forEach(script::kill);
             script.runFor(8);
-            cluster.order(3, 1, List.of(2, 4, 5));
-            cluster.demand("the order", () -> cluster.status(3, 1).orElseThrow().forcedQuorums() > 0);
+            cluster.requestForce(3, 1, List.of(2, 4, 5));
+            cluster.demand("the force request", () -> cluster.status(3, 1).orElseThrow().forcedQuorums() > 0);
             if (survivorRestarts) {
                 script.kill(3);
                 script.start(3);
@@ -69,7 +69,7 @@ final class ForcedBeforeFinalizingTest {
     }
 
     @Test
-    void anOrderThatNamesOnlyStoppedNodesFinalizes() {
+    void aForceRequestThatNamesOnlyStoppedNodesFinalizes() {
         try (var script = twoShards()) {
             LOST.forEach(script::kill);
             script.force(3, 1);
@@ -80,10 +80,10 @@ final class ForcedBeforeFinalizingTest {
     }
 
     @Test
-    void anOrderThatIsDeclinedFinalizesNothing() {
+    void aForceRequestThatIsDeclinedFinalizesNothing() {
         try (var script = twoShards()) {
             script.kill(0, 1, 2, 4, 5);
-            script.orderWithMap(3, 1);
+            script.requestForceWithMap(3, 1);
             script.assertDeclined(3, 1, "no replica of shard 0");
             script.start(0, 1, 2, 4, 5);
             script.awaitWell();
@@ -92,7 +92,7 @@ final class ForcedBeforeFinalizingTest {
     }
 
     @Test
-    void noOrderIsDecidedBeforeTheAccountsAreMended() {
+    void noForceRequestIsDecidedBeforeTheAccountsAreMended() {
         try (var script = twoShards()) {
             Cluster cluster = script.cluster;
             String ann = name(script, "ann", 0);

@@ -30,7 +30,7 @@ final class ForcedGrowthTest {
             assertThat(cluster.map().slotsAfterMove().shards()).isEqualTo(2);
             script.kill(1, 2);
             script.runFor(8);
-            IntStream.range(0, 3).forEach(shard -> cluster.order(0, shard, List.of(1, 2)));
+            IntStream.range(0, 3).forEach(shard -> cluster.requestForce(0, shard, List.of(1, 2)));
             script.runFor(15);
             assertThat(script.callers.await(new ReadAccount("ann", null)).status()).isEqualTo(200);
         }
@@ -60,13 +60,13 @@ final class ForcedGrowthTest {
                 restored.demand("a cluster that is well", restored::isWell);
                 List.of(1, 2).forEach(id -> restored.machine(id).kill());
                 restored.scheduler.runFor(Duration.ofSeconds(8));
-                IntStream.range(0, 3).forEach(shard -> restored.order(0, shard, List.of(1, 2)));
+                IntStream.range(0, 3).forEach(shard -> restored.requestForce(0, shard, List.of(1, 2)));
                 restored.demand("the mending", restored::isMended);
             })).isOne();
         }
     }
 
-    /** No order has to ask that shard, so it must remember nothing that the rival could later be held to. */
+    /** No force request has to ask that shard, so it must remember nothing that the rival could later be held to. */
     @Test
     void aShardThatWasForcedBeforeItHadSlotsHoldsNothingAgainstARivalThatDidNotAskIt() {
         try (var script = new Script(1)) {
@@ -77,7 +77,7 @@ final class ForcedGrowthTest {
             script.change(0, map -> map.withShards(2));
             cluster.demand("its first leader", () -> !cluster.leadersOf(1).isEmpty());
             script.kill(1, 2, 4, 5);
-            script.orderWithMap(3, 1);
+            script.requestForceWithMap(3, 1);
             script.forceWithMap(0, 0);
             script.assertObeyed(3, 1);
             var deposit = new Transfer("deposit", "funding:USD", "ann", 5, "USD");
@@ -178,7 +178,7 @@ final class ForcedGrowthTest {
             script.runFor(2);
             script.kill(cell.get(1), cell.get(2));
             script.start(cell.getFirst());
-            script.order(cell.getFirst(), shards.getFirst(), shards.getLast());
+            script.requestForce(cell.getFirst(), shards.getFirst(), shards.getLast());
             script.assertDeclined(cell.getFirst(), 2, "lacks the arrival of slots");
             script.start(cell.get(1), cell.get(2));
             script.awaitWell();

@@ -118,12 +118,12 @@ final class ForcedMapTest {
 
             script.kill(0, 1, 3, 4, 5);
             script.start(2);
-            script.order(2, 0);
+            script.requestForce(2, 0);
             script.assertDeclined(2, 0, "no replica of shard 1");
             assertNoAnswers(script, paid);
 
             script.start(3, 4, 5);
-            script.order(2, 0);
+            script.requestForce(2, 0);
             script.assertDeclined(2, 0, "lacks the handover of slots");
             script.start(0, 1);
             script.awaitWell();
@@ -141,7 +141,7 @@ final class ForcedMapTest {
             Files.write(NodeProcess.directoryOn(script.cluster.machine(2).disk()).latestMap(), new byte[64]);
 
             script.start(2);
-            script.order(2, 0);
+            script.requestForce(2, 0);
             script.assertDeclined(2, 0, "no replica of shard 1");
             script.start(3, 4, 5);
             script.force(2, 0);
@@ -165,7 +165,7 @@ final class ForcedMapTest {
 
             script.kill(0, 1, 3, 4, 5, 6, 7, 8);
             script.start(2);
-            script.order(2, 0);
+            script.requestForce(2, 0);
             script.assertDeclined(2, 0, "no replica of shard 1");
             script.start(6, 7, 8);
             script.force(2, 0);
@@ -222,19 +222,19 @@ final class ForcedMapTest {
         }
     }
 
-    /** Node 2's disk is just what it would be in a cluster that never grew, so only the order's map can tell it. */
+    /** Node 2's disk is just what it would be in a cluster that never grew, so only the force request's map can tell it. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aNodeThatWasDrainedWhileItWasDownDoesNotAnswerForLaterShards(boolean commandInterrupted) {
         forceADrainedNode(commandInterrupted, ForcedMapTest::assertDeclinedWithMap);
     }
 
-    /** No order can tell this from a cluster that never grew, and whose other nodes are destroyed. */
+    /** No force request can tell this from a cluster that never grew, and whose other nodes are destroyed. */
     @Test
-    void aDrainedNodeTakesLaterShardsKeysForNewIfTheOrdersMapIsOldAndNoOtherNodeAnswers() {
+    void aDrainedNodeTakesLaterShardsKeysForNewIfTheForceRequestsMapIsOldAndNoOtherNodeAnswers() {
         try (var script = new Script(1)) {
             Map<Transfer, Reply> paid = loseAllButADrainedNode(script, false, _ -> {});
-            script.order(2, 0);
+            script.requestForce(2, 0);
             script.runFor(10);
             for (Transfer transfer : paid.keySet()) {
                 for (boolean again : List.of(false, true)) {
@@ -248,7 +248,7 @@ final class ForcedMapTest {
     }
 
     @Test
-    void anOrderWithAnOldMapIsDeclinedIfTheArchiveHasMovedAndShowsTheGrowth() {
+    void aForceRequestWithAnOldMapIsDeclinedIfTheArchiveHasMovedAndShowsTheGrowth() {
         var moved = new SimulatedStore(() -> 0);
         forceADrainedNode(false, cluster -> {
             cluster.bucket.apart.put("s3://moved", _ -> moved);
@@ -259,17 +259,17 @@ final class ForcedMapTest {
             }
         }, script -> {
             script.terms = new ArchiveTerms(Bucket.SETTINGS.location(), null);
-            script.order(2, 0);
+            script.requestForce(2, 0);
             script.assertDeclined(2, 0, "shows a shard 1");
         });
     }
 
     @ParameterizedTest
     @ValueSource(ints = {3, 4, 5})
-    void anOrderWithAnOldMapIsDeclinedIfOneNodeThatKnowsOfTheGrowthAnswers(int informed) {
+    void aForceRequestWithAnOldMapIsDeclinedIfOneNodeThatKnowsOfTheGrowthAnswers(int informed) {
         forceADrainedNode(false, script -> {
             script.start(informed);
-            script.order(2, 0);
+            script.requestForce(2, 0);
             script.runFor(130);
             script.assertDeclined(2, 0, "");
         });
@@ -330,14 +330,14 @@ final class ForcedMapTest {
             script.change(0, map -> map.withShards(2));
             script.runFor(2);
             script.kill(0);
-            script.orderWithMap(2, 0);
+            script.requestForceWithMap(2, 0);
             script.assertDeclined(2, 0, "on empty disks");
 
             IntStream.of(0, 1).forEach(cluster::erase);
             script.start(0, 1);
             if (oneStartsLate) {
                 // Node 3 may hold the new shard.
-                script.orderWithMap(2, 0);
+                script.requestForceWithMap(2, 0);
                 script.assertDeclined(2, 0, "Start every node");
             }
             script.start(3);
@@ -347,7 +347,7 @@ final class ForcedMapTest {
         }
     }
 
-    /** The order's map has them as about to start, but they have since started, and one holds the new shard's last copy. */
+    /** The force request's map has them as about to start, but they have since started, and one holds the new shard's last copy. */
     @Test
     void nodesThatWereBeingAddedMayBeLeft() {
         try (var script = new Script(1)) {
@@ -356,22 +356,22 @@ final class ForcedMapTest {
             script.kill(2);
             for (int id : List.of(3, 4, 5))
                 script.change(0, map -> cluster.adding(map, id, id == 3 ? 2 : null));
-            ClusterMap ordered = script.change(0, map -> map.withShards(2));
-            List.of(3, 4, 5).forEach(id -> cluster.setUp(ordered.member(id), ordered));
+            ClusterMap requested = script.change(0, map -> map.withShards(2));
+            List.of(3, 4, 5).forEach(id -> cluster.setUp(requested.member(id), requested));
             script.awaitWell();
             assertThat(cluster.map().holdersOf(1)).containsExactlyInAnyOrder(0, 1, 3);
-            script.recorded = ordered;
+            script.recorded = requested;
             Map<Transfer, Reply> paid = payOnShardOne(script);
 
             script.kill(0, 1, 3, 4, 5);
             IntStream.of(0, 1).forEach(cluster::erase);
             script.start(0, 1, 2);
-            script.orderWithMap(2, 0);
+            script.requestForceWithMap(2, 0);
             script.runFor(20);
             assertNoAnswers(script, paid);
 
             script.start(3, 4, 5);
-            script.orderWithMap(2, 0);
+            script.requestForceWithMap(2, 0);
             script.force(3, 1);
             assertKept(script, paid);
         }
@@ -395,19 +395,19 @@ final class ForcedMapTest {
     }
 
     private static void assertDeclinedWithMap(Script script) {
-        script.orderWithMap(2, 0);
+        script.requestForceWithMap(2, 0);
         script.assertDeclined(2, 0, "no replica of shard 1");
     }
 
-    private static void forceADrainedNode(boolean commandInterrupted, Consumer<Script> order) {
-        forceADrainedNode(commandInterrupted, _ -> {}, order);
+    private static void forceADrainedNode(boolean commandInterrupted, Consumer<Script> forceRequest) {
+        forceADrainedNode(commandInterrupted, _ -> {}, forceRequest);
     }
 
     private static void forceADrainedNode(boolean commandInterrupted, Consumer<Cluster> beforeTheGrowth,
-            Consumer<Script> order) {
+            Consumer<Script> forceRequest) {
         try (var script = new Script(1)) {
             Map<Transfer, Reply> paid = loseAllButADrainedNode(script, commandInterrupted, beforeTheGrowth);
-            order.accept(script);
+            forceRequest.accept(script);
             script.runFor(10);
             assertNoAnswers(script, paid);
 
@@ -424,9 +424,9 @@ final class ForcedMapTest {
         script.cluster.demand("the new nodes", () -> script.cluster.map().present().stream()
                 .allMatch(node -> node.state() == Member.State.ACTIVE));
         beforeTheGrowth.accept(script.cluster);
-        ClusterMap ordered = script.change(0, map -> map.draining(2).withShards(2));
+        ClusterMap requested = script.change(0, map -> map.draining(2).withShards(2));
         script.awaitWell();
-        if (commandInterrupted) script.recorded = ordered;
+        if (commandInterrupted) script.recorded = requested;
         Map<Transfer, Reply> paid = payOnShardOne(script);
 
         script.kill(0, 1, 3, 4, 5);
@@ -444,7 +444,7 @@ final class ForcedMapTest {
         assertThat(script.cluster.map().holdersOf(1)).containsExactlyInAnyOrder(3, 4, 5);
     }
 
-    /** Each key is tagged with its payer, so shard 1 has all of these transactions and their claims. */
+    /** Each key is tagged with its payer, so shard 1 has all of these transactions and their reservations. */
     private static Map<Transfer, Reply> payOnShardOne(Script script) {
         Map<Transfer, Reply> paid = new LinkedHashMap<>();
         for (String id : CUSTOMERS) {

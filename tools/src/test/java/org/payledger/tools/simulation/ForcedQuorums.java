@@ -11,19 +11,19 @@ import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import org.payledger.consensus.ForceOrder;
+import org.payledger.consensus.ForceRequest;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.shipping.ArchiveTerms;
 
-/** An operator's orders to force a quorum that lose nothing, needed or not. Each accident starts on a cluster that is well. */
+/** An operator's requests to force a quorum that lose nothing, needed or not. Each accident starts on a cluster that is well. */
 record ForcedQuorums(Cluster cluster, Traffic traffic, Operator operator, RandomGenerator random) {
-    /** Gives the order on a node that is stopped, has a leader or is merely cut off. It must never fire. */
-    void orderNeedlessly(int id) {
+    /** Gives the force request on a node that is stopped, has a leader or is merely cut off. It must never fire. */
+    void requestForceNeedlessly(int id) {
         if (random.nextInt(3) == 0) {
             cluster.isolate(id);
             runFor(1500);
-            cluster.map().shardsOn(id).forEach(shard -> order(id, shard));
+            cluster.map().shardsOn(id).forEach(shard -> requestForce(id, shard));
             traffic.burst(7000);
             runFor(7000);
             cluster.simulation.network().heal();
@@ -31,7 +31,7 @@ record ForcedQuorums(Cluster cluster, Traffic traffic, Operator operator, Random
         }
         boolean stopped = random.nextBoolean();
         if (stopped) cluster.machine(id).kill();
-        cluster.map().shardsOn(id).forEach(shard -> order(id, shard));
+        cluster.map().shardsOn(id).forEach(shard -> requestForce(id, shard));
         if (!stopped) {
             runFor(1500);
             return;
@@ -72,19 +72,19 @@ record ForcedQuorums(Cluster cluster, Traffic traffic, Operator operator, Random
             // At first the survivors may be out of each other's reach too.
             if (tries == 0 && random.nextBoolean())
                 cluster.isolate(cluster.running().get(random.nextInt(cluster.running().size())).id);
-            Map<Holder, NodeProcess> ordered = new HashMap<>();
+            Map<Holder, NodeProcess> requested = new HashMap<>();
             for (int shard : leaderless()) {
                 for (NodeProcess node : cluster.running()) {
                     if (tries > 0 && wasRightlyRefusedForTheArchive(new Holder(node.id, shard), firstNanos))
                         refused.add(shard);
-                    order(node.id, shard, refused.contains(shard));
+                    requestForce(node.id, shard, refused.contains(shard));
                     var copy = new Holder(node.id, shard);
-                    if (cluster.hasUnreadOrder(copy)) ordered.put(copy, node);
+                    if (cluster.hasUnreadForceRequest(copy)) requested.put(copy, node);
                 }
             }
             cluster.await(() -> leaderless().isEmpty(), Duration.ofSeconds(tries == 0 ? 7 : 12));
             cluster.simulation.network().heal();
-            if (ordered.entrySet().stream().anyMatch(order -> isVoid(order.getKey(), order.getValue()))) voided++;
+            if (requested.entrySet().stream().anyMatch(forceRequest -> isVoid(forceRequest.getKey(), forceRequest.getValue()))) voided++;
         }
         cluster.demand("the forced quorums", () -> leaderless().isEmpty());
         cluster.diary.reached.add(Rare.QUORUM_FORCED);
@@ -100,11 +100,11 @@ record ForcedQuorums(Cluster cluster, Traffic traffic, Operator operator, Random
         cluster.demand("a cluster that is well after a forced quorum", cluster::isWell);
     }
 
-    /** An order does not outlive its process. That excuses a round only if the order was needed, and had not been declined. */
-    private boolean isVoid(Holder copy, NodeProcess ordered) {
-        return !ordered.isUp() && leaderless().contains(copy.shard())
-                && !cluster.answerToOrder(copy).filter(answer -> !answer.equals(ForceOrder.VOID)).orElse("")
-                        .startsWith(ForceOrder.DECLINED);
+    /** A force request does not outlive its process. That excuses a round only if the force request was needed, and had not been declined. */
+    private boolean isVoid(Holder copy, NodeProcess requested) {
+        return !requested.isUp() && leaderless().contains(copy.shard())
+                && !cluster.answerToForceRequest(copy).filter(answer -> !answer.equals(ForceRequest.VOID)).orElse("")
+                        .startsWith(ForceRequest.DECLINED);
     }
 
     private List<Integer> majorityOfAShard() {
@@ -139,25 +139,25 @@ record ForcedQuorums(Cluster cluster, Traffic traffic, Operator operator, Random
         return map.holdersOf(shard).stream().anyMatch(id -> !doomed.contains(id) && applied.applyAsLong(id) == most);
     }
 
-    private void order(int id, int shard) {
-        order(id, shard, false);
+    private void requestForce(int id, int shard) {
+        requestForce(id, shard, false);
     }
 
-    /** @param wasRefused whether an earlier order for this shard and loss could not use the archive */
-    private void order(int id, int shard, boolean wasRefused) {
+    /** @param wasRefused whether an earlier force request for this shard and loss could not use the archive */
+    private void requestForce(int id, int shard, boolean wasRefused) {
         List<Integer> gone = cluster.stopped();
         boolean doesWithout = wasRefused || !cluster.bucket.failing.isEmpty();
         // The operator's map may be out of date.
-        cluster.order(id, shard, gone, id % 2 == 0 ? cluster.firstMapOf(id) : cluster.map(),
+        cluster.requestForce(id, shard, gone, id % 2 == 0 ? cluster.firstMapOf(id) : cluster.map(),
                 doesWithout ? ArchiveTerms.WITHOUT : Cluster.naming(cluster.map(), null));
     }
 
     /** It throws if the refusal's reason is false. */
     private boolean wasRightlyRefusedForTheArchive(Holder copy, long sinceNanos) {
-        String why = cluster.answerToOrder(copy).orElse("");
+        String why = cluster.answerToForceRequest(copy).orElse("");
         if (!why.contains("The archive of shard")) return false;
         if (!new ArchivedCopies(cluster, random).explains(copy, why, sinceNanos))
-            throw new AssertionError("An order is declined for a false reason: " + copy + ": " + why + "\n" + cluster);
+            throw new AssertionError("A force request is declined for a false reason: " + copy + ": " + why + "\n" + cluster);
         return true;
     }
 

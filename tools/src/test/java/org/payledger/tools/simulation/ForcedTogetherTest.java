@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.payledger.consensus.ForceOrder;
+import org.payledger.consensus.ForceRequest;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.storage.files.Disk;
 import org.payledger.testkit.KnownIssue;
@@ -48,13 +48,13 @@ final class ForcedTogetherTest {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
-    void theFirstOrderWaitsForTheSecondAndBothAreObeyed(int first) {
+    void theFirstForceRequestWaitsForTheSecondAndBothAreObeyed(int first) {
         int second = 1 - first;
         script.kill(1, 2, 4, 5);
-        script.orderWithMap(3 * first, first);
+        script.requestForceWithMap(3 * first, first);
         script.runFor(30);
         assertThat(cluster.leadersOf(first)).isEmpty();
-        assertThat(script.problem(3 * first, first)).contains(ForceOrder.WAITS,
+        assertThat(script.problem(3 * first, first)).contains(ForceRequest.WAITS,
                 "the shards [" + second + "] have no leader");
 
         script.forceWithMap(3 * second, second);
@@ -63,9 +63,9 @@ final class ForcedTogetherTest {
     }
 
     @Test
-    void anOrderIsDeclinedAtOnceWhileNoReplicaOfAnotherShardAnswers() {
+    void aForceRequestIsDeclinedAtOnceWhileNoReplicaOfAnotherShardAnswers() {
         script.kill(0, 1, 2, 4, 5);
-        script.orderWithMap(3, 1);
+        script.requestForceWithMap(3, 1);
         script.assertDeclined(3, 1, "no replica of shard 0");
 
         script.start(0, 1, 2);
@@ -76,12 +76,12 @@ final class ForcedTogetherTest {
     @Test
     void aCopyThatMissedAForcedQuorumIsDeclined() {
         script.kill(1, 2, 4, 5);
-        script.orderWithMap(0, 0);
+        script.requestForceWithMap(0, 0);
         script.forceWithMap(3, 1);
         script.assertObeyed(0, 0);
         script.kill(3);
         script.start(4);
-        script.orderWithMap(4, 1);
+        script.requestForceWithMap(4, 1);
         script.assertDeclined(4, 1, "lacks an earlier forced quorum");
 
         script.kill(4);
@@ -92,28 +92,28 @@ final class ForcedTogetherTest {
 
     /** What follows when one copy has recorded the other's forcing, and the other's node dies before it obeys. */
     enum Sequel {
-        THAT_COPY_IS_ORDERED_AGAIN, ITS_QUORUM_RETURNS
+        THAT_COPY_IS_ASKED_TO_FORCE_AGAIN, ITS_QUORUM_RETURNS
     }
 
     @ParameterizedTest
     @EnumSource
-    void aForcingThatWasRecordedButNotMadeHoldsUpNoLaterOrder(Sequel sequel) {
+    void aForcingThatWasRecordedButNotMadeHoldsUpNoLaterForceRequest(Sequel sequel) {
         script.kill(1, 2, 4, 5);
-        script.orderWithMap(0, 0);
-        script.orderWithMap(3, 1);
+        script.requestForceWithMap(0, 0);
+        script.requestForceWithMap(3, 1);
         cluster.demand("one forced quorum", () -> wasForced(0) || wasForced(1));
         int late = wasForced(0) ? 1 : 0;
         script.kill(3 * late);
         script.start(3 * late);
         script.runFor(8);
         assertThat(wasForced(late)).isFalse();
-        if (sequel == Sequel.THAT_COPY_IS_ORDERED_AGAIN) script.forceWithMap(3 * late, late);
+        if (sequel == Sequel.THAT_COPY_IS_ASKED_TO_FORCE_AGAIN) script.forceWithMap(3 * late, late);
         script.start(1, 2, 4, 5);
         script.awaitWell();
         assertKept();
 
         script.kill(0, 1, 3, 4);
-        script.orderWithMap(2, 0);
+        script.requestForceWithMap(2, 0);
         script.forceWithMap(5, 1);
         script.assertObeyed(2, 0);
         assertKept();
@@ -134,7 +134,7 @@ final class ForcedTogetherTest {
         script.start(survivor);
         if (bothAreForced) {
             script.kill(1, 2);
-            script.orderWithMap(0, 0);
+            script.requestForceWithMap(0, 0);
         }
         script.forceWithMap(survivor, 1);
         assertThat(script.balance(shop)).isEqualTo(100 + 5 + 100);
@@ -145,7 +145,7 @@ final class ForcedTogetherTest {
     }
 
     @Test
-    @KnownIssue(symptom = "the order is obeyed.*lacks an earlier forced quorum")
+    @KnownIssue(symptom = "the force request is obeyed.*lacks an earlier forced quorum")
     void theLastCopyCanBeForcedThoughItMissedAForcedQuorum() {
         script.kill(4, 5);
         script.forceWithMap(3, 1);

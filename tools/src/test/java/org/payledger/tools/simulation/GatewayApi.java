@@ -25,8 +25,8 @@ import org.payledger.ledger.gateway.calls.Invalid;
 import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.gateway.history.Range;
 import org.payledger.ledger.gateway.notices.Delivery;
-import org.payledger.ledger.gateway.orders.Receipt;
-import org.payledger.ledger.gateway.orders.Submitter;
+import org.payledger.ledger.gateway.operations.Receipt;
+import org.payledger.ledger.gateway.operations.Submitter;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.AccountStatus;
@@ -37,7 +37,6 @@ import org.payledger.ledger.model.IfShort;
 import org.payledger.ledger.model.Leg;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Notice;
-import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.PaymentFlags;
 import org.payledger.ledger.model.PaymentTerms;
@@ -138,9 +137,9 @@ record GatewayApi(Gateway gateway, BooleanSupplier wanted) {
     /** This is the way that the API takes, on which a retry joins the attempt that it repeats. */
     private CompletableFuture<Outcome<Recorded>> submit(Operation.Keyed keyed) {
         var outcome = new CompletableFuture<Outcome<Recorded>>();
-        Order order = order(keyed);
-        gateway.requireSwitchedOn(Order.class, order);
-        gateway.submit(keyed.key(), order, new Submitter() {
+        org.payledger.ledger.model.Operation asked = ledgerOperationOf(keyed);
+        gateway.requireSwitchedOn(org.payledger.ledger.model.Operation.class, asked);
+        gateway.submit(keyed.key(), asked, new Submitter() {
             @Override
             public boolean isWaiting() {
                 return wanted.getAsBoolean();
@@ -173,7 +172,7 @@ record GatewayApi(Gateway gateway, BooleanSupplier wanted) {
         return gateway.keepsActors() ? CALLER : null;
     }
 
-    private Order order(Operation.Keyed keyed) {
+    private org.payledger.ledger.model.Operation ledgerOperationOf(Operation.Keyed keyed) {
         Metadata none = Metadata.NONE;
         IfShort ifShort = keyed.funds().movesLess()
                 ? IfShort.MOVE_LESS
@@ -184,31 +183,31 @@ record GatewayApi(Gateway gateway, BooleanSupplier wanted) {
                     Objects.requireNonNullElseGet(splits(pay.splits()),
                             () -> List.of(new Split(pay.merchant(), pay.amount(), pay.fee()))),
                     !pay.splits().isEmpty(), pay.currency(), flags(pay.flags()))
-                    .order(pay.note() == null
+                    .operation(pay.note() == null
                             ? none
                             : new Metadata(List.of(new Metadata.Label("note", pay.note())), pay.reference()));
             case Operation.Transfer move ->
-                new Order.Transfer(move.from(), move.to(), move.amount(), move.currency(), none, ifShort,
+                new org.payledger.ledger.model.Operation.Transfer(move.from(), move.to(), move.amount(), move.currency(), none, ifShort,
                         move.exactly());
-            case Operation.MultiLeg multi -> new Order.Legs(
+            case Operation.MultiLeg multi -> new org.payledger.ledger.model.Operation.Legs(
                     multi.legs().stream().map(leg -> new Leg(leg.account(), leg.currency(), leg.amount())).toList(),
                     none);
-            case Operation.Reverse reverse -> new Order.Reversal(id(reverse.transaction()), none, ifShort);
+            case Operation.Reverse reverse -> new org.payledger.ledger.model.Operation.Reversal(id(reverse.transaction()), none, ifShort);
             case Operation.Refund refund ->
-                new Order.Refund(id(refund.payment()), requireNonNullElse(refund.refund(), ""),
+                new org.payledger.ledger.model.Operation.Refund(id(refund.payment()), requireNonNullElse(refund.refund(), ""),
                         refund.amount(), none, ifShort, refund.merchant());
-            case Operation.PlaceHold hold -> new Order.Hold(hold.customer(), hold.merchant(), hold.amount(),
+            case Operation.PlaceHold hold -> new org.payledger.ledger.model.Operation.Hold(hold.customer(), hold.merchant(), hold.amount(),
                     hold.currency(), hold.expiresInSeconds(), none, hold.processor());
             case Operation.Capture capture ->
-                new Order.Capture(id(capture.hold()), capture.amount(), capture.fee(), none, splits(capture.splits()),
+                new org.payledger.ledger.model.Operation.Capture(id(capture.hold()), capture.amount(), capture.fee(), none, splits(capture.splits()),
                         flags(capture.flags()));
             case Operation.SetStatus set ->
-                new Order.Update(set.account(), set.blocked() ? AccountStatus.DEBITS_BLOCKED : AccountStatus.ACTIVE,
+                new org.payledger.ledger.model.Operation.Update(set.account(), set.blocked() ? AccountStatus.DEBITS_BLOCKED : AccountStatus.ACTIVE,
                         new Metadata(List.of(), set.key()));
-            case Operation.SetTerms set -> new Order.SetTerms(set.account(),
+            case Operation.SetTerms set -> new org.payledger.ledger.model.Operation.SetTerms(set.account(),
                     new PayoutTerms(set.terms().delayDays(), set.terms().reserveBps(), set.terms().reserveDays()),
                     new Metadata(List.of(), set.key()));
-            case Operation.VoidHold end -> new Order.Release(id(end.hold()));
+            case Operation.VoidHold end -> new org.payledger.ledger.model.Operation.Release(id(end.hold()));
         };
     }
 

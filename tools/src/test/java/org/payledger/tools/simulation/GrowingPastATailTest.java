@@ -16,12 +16,12 @@ import org.payledger.tools.chaos.history.Views;
 
 /**
  * Shard 1's leader logs a payment after it has been cut off from its followers. The payer is due to move to a new shard. The
- * payment is sent again, the followers are lost, and the old leader is ordered to force the quorum.
+ * payment is sent again, the followers are lost, and the old leader is asked to force the quorum.
  */
 final class GrowingPastATailTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void theOrderIsDeclinedAndThePaymentIsMadeOnce(boolean slotsAreMovingAlready) {
+    void theForceRequestIsDeclinedAndThePaymentIsMadeOnce(boolean slotsAreMovingAlready) {
         try (var script = new Script(1)) {
             Cluster cluster = script.cluster;
             script.growToTwoCells();
@@ -56,7 +56,7 @@ final class GrowingPastATailTest {
 
             lost.forEach(script::kill);
             cluster.simulation.network().heal();
-            script.order(survivor, 1);
+            script.requestForce(survivor, 1);
             script.assertDeclined(survivor, 1, "lacks the handover");
             lost.forEach(script::start);
             script.awaitWell();

@@ -23,7 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
@@ -66,7 +66,7 @@ final class HoldTimingTest {
     @Test
     void withRightClocksNoKillPauseOrPartitionOfAMinorityDelaysAHold() {
         startWithFunds(10);
-        Order capture = captureOf(cluster, "captured", 200);
+        Operation capture = captureOf(cluster, "captured", 200);
         long captureBy = cluster.scheduler.nowNanos() + Duration.ofSeconds(200).toNanos();
         captureOf(cluster, "expired", 200);
         long end = cluster.scheduler.nowNanos() + Duration.ofSeconds(200).toNanos();
@@ -83,7 +83,7 @@ final class HoldTimingTest {
         assertThat(held(cluster)).isEqualTo(10);
         runUntil(cluster, end + SLACK_NANOS);
         List<Outcome<Recorded>> firstAnswer = new ArrayList<>();
-        send(new Order.Transfer("ann", "shop", 10, "USD", Metadata.NONE), firstAnswer::add);
+        send(new Operation.Transfer("ann", "shop", 10, "USD", Metadata.NONE), firstAnswer::add);
         cluster.scheduler.runFor(Duration.ofSeconds(1));
         assertThat(firstAnswer).singleElement().isInstanceOf(Outcome.Applied.class);
     }
@@ -112,8 +112,8 @@ final class HoldTimingTest {
     void anOutageThatOneLeaderLeftOutAgesNoLaterHoldUnderTheNext() {
         cluster.machine(1).shiftClock(Duration.ofHours(-1));
         startWithFunds(10_000);
-        List<Integer> witnesses = cluster.ids().stream().filter(id -> id > cluster.ids().size() / 2).toList();
-        List<Integer> blind = cluster.ids().stream().filter(id -> id > 0 && !witnesses.contains(id)).toList();
+        List<Integer> freshnessMarkers = cluster.ids().stream().filter(id -> id > cluster.ids().size() / 2).toList();
+        List<Integer> blind = cluster.ids().stream().filter(id -> id > 0 && !freshnessMarkers.contains(id)).toList();
         cluster.machine(0).kill();
         holdAndCapture();
         cluster.scheduler.runFor(Duration.ofMillis(random.nextInt(100, 2000)));
@@ -121,7 +121,7 @@ final class HoldTimingTest {
         cluster.scheduler.runFor(Duration.ofMillis(2500));
         cluster.start(0);
         cluster.scheduler.runFor(Duration.ofMillis(random.nextInt(200, 1000)));
-        witnesses.forEach(id -> cluster.machine(id).kill());
+        freshnessMarkers.forEach(id -> cluster.machine(id).kill());
         blind.forEach(cluster::start);
         for (int step = 0; step < 250; step++)
             cluster.scheduler.after(Duration.ofMillis(40L * step), this::holdAndCapture);
@@ -135,8 +135,8 @@ final class HoldTimingTest {
     @CsvSource({"false, false", "true, false", "true, true"})
     void clocksThatGoBackHideNoLongOutageThatAReplicaRanThrough(boolean othersRestart, boolean othersReboot) {
         startWithFunds(10);
-        Order late = captureOf(cluster, "brief", 25);
-        Order timely = captureOf(cluster, "long", 200);
+        Operation late = captureOf(cluster, "brief", 25);
+        Operation timely = captureOf(cluster, "long", 200);
         List<Integer> others = cluster.ids().subList(0, cluster.ids().size() - 1);
         for (int id : others) {
             if (othersReboot) cluster.machine(id).losePower();
@@ -163,7 +163,7 @@ final class HoldTimingTest {
 
     private void startWithFunds(long more) {
         openAccounts(started(cluster));
-        assertApplied(cluster, "more", new Order.Transfer("funding:USD", "ann", more, "USD", Metadata.NONE));
+        assertApplied(cluster, "more", new Operation.Transfer("funding:USD", "ann", more, "USD", Metadata.NONE));
     }
 
     /** Kills, pauses or cuts off a node. Returns the cure. */
@@ -195,12 +195,12 @@ final class HoldTimingTest {
     private void holdAndCapture() {
         Duration life = Duration.ofSeconds(random.nextInt(2, 12));
         long earliestEnd = cluster.scheduler.nowNanos() + life.toNanos() - SLACK_NANOS;
-        send(new Order.Hold("ann", "shop", 1, "USD", life.toSeconds(), Metadata.NONE), placed -> {
+        send(new Operation.Hold("ann", "shop", 1, "USD", life.toSeconds(), Metadata.NONE), placed -> {
             Recorded hold = ((Outcome.Applied<Recorded>) placed).value();
             long aheadNanos = (hold.time() - GatewayViews.micros(Machine.START)) * 1000 - cluster.scheduler.nowNanos();
             if (aheadNanos > SLACK_NANOS) wrong.add(hold.id() + " is dated ahead by " + Duration.ofNanos(aheadNanos));
             Duration wait = Duration.ofMillis(random.nextLong(life.toMillis() / 2, life.toMillis() + 2000));
-            cluster.scheduler.after(wait, () -> send(new Order.Capture(hold.id(), 1, 0, Metadata.NONE), answer -> {
+            cluster.scheduler.after(wait, () -> send(new Operation.Capture(hold.id(), 1, 0, Metadata.NONE), answer -> {
                 judged++;
                 boolean captured = answer instanceof Outcome.Applied;
                 if (captured && wait.minus(life).toNanos() > SLACK_NANOS) wrong.add(hold.id() + " was captured late");
@@ -210,14 +210,14 @@ final class HoldTimingTest {
     }
 
     /** Tries once, through any node that runs. */
-    private void send(Order order, Consumer<Outcome<Recorded>> whenDecided) {
+    private void send(Operation operation, Consumer<Outcome<Recorded>> whenDecided) {
         String key = "key" + keys++;
         List<NodeProcess> running = cluster.running();
-        if (!running.isEmpty()) send(running.get(random.nextInt(running.size())), key, order, whenDecided);
+        if (!running.isEmpty()) send(running.get(random.nextInt(running.size())), key, operation, whenDecided);
     }
 
-    private void send(NodeProcess node, String key, Order order, Consumer<Outcome<Recorded>> whenDecided) {
-        node.enter(random, gateway -> gateway.submit(key, order)
+    private void send(NodeProcess node, String key, Operation operation, Consumer<Outcome<Recorded>> whenDecided) {
+        node.enter(random, gateway -> gateway.submit(key, operation)
                 .thenAccept(outcome -> cluster.scheduler.after(Duration.ZERO, () -> whenDecided.accept(outcome))));
     }
 

@@ -222,7 +222,7 @@ final class Invariants {
 
     private void judgeProblem(NodeProcess node, ReplicaStatus status, Supplier<String> what) {
         String problem = String.valueOf(status.problem());
-        // A declined order may name an object of the archive.
+        // A declined force request may name an object of the archive.
         if (cluster.bucket.isDamaged()) problem = problem.replaceAll("simulated:[^:]* is damaged", "");
         boolean damaged = problem.contains("damaged");
         if (damaged) diary.reached.add(Rare.DAMAGE_FOUND);

@@ -12,7 +12,7 @@ import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Tracked;
@@ -67,13 +67,13 @@ abstract class LedgerTimeScript {
     }
 
     /** Places a hold, unless the key has already. */
-    static Order captureOf(Cluster cluster, String key, long seconds) {
-        Recorded hold = assertApplied(cluster, key, new Order.Hold("ann", "shop", 10, "USD", seconds, Metadata.NONE));
-        return new Order.Capture(hold.id(), 10, 0, Metadata.NONE);
+    static Operation captureOf(Cluster cluster, String key, long seconds) {
+        Recorded hold = assertApplied(cluster, key, new Operation.Hold("ann", "shop", 10, "USD", seconds, Metadata.NONE));
+        return new Operation.Capture(hold.id(), 10, 0, Metadata.NONE);
     }
 
-    static Recorded assertApplied(Cluster cluster, String key, Order order) {
-        Outcome<Recorded> outcome = call(cluster, gateway -> gateway.submit(key, order));
+    static Recorded assertApplied(Cluster cluster, String key, Operation operation) {
+        Outcome<Recorded> outcome = call(cluster, gateway -> gateway.submit(key, operation));
         assertThat(outcome).isInstanceOf(Outcome.Applied.class);
         return ((Outcome.Applied<Recorded>) outcome).value();
     }
@@ -99,8 +99,8 @@ abstract class LedgerTimeScript {
         assertThat(held(cluster)).isEqualTo(10);
         var hold = (Outcome.Applied<Tracked>) call(cluster, gateway -> gateway.findByKey("hold")).orElseThrow();
         runUntil(cluster, expiryNanos + Duration.ofMillis(100).toNanos());
-        Order capture = new Order.Capture(hold.value().recorded().id(), 10, 0, Metadata.NONE);
-        Order debit = new Order.Transfer("ann", "shop", 10, "USD", Metadata.NONE);
+        Operation capture = new Operation.Capture(hold.value().recorded().id(), 10, 0, Metadata.NONE);
+        Operation debit = new Operation.Transfer("ann", "shop", 10, "USD", Metadata.NONE);
         assertThatThrownBy(() -> attempt(cluster, gateway -> gateway.submit("capture", capture)).join())
                 .hasMessageContaining(IN_DOUBT);
         assertThatThrownBy(() -> attempt(cluster, gateway -> gateway.submit("debit", debit)).join())

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.server.host.ShardHost;
@@ -28,7 +28,7 @@ import org.payledger.testkit.KnownIssue;
 /** What outages and wrong clocks do to the time of whole nodes' shards, and so to their holds. */
 final class LedgerTimeTest extends LedgerTimeScript {
     private static final String UNCONFIRMED = "the date is unconfirmed";
-    private static final Order TOP_UP = new Order.Transfer("funding:USD", "ann", 1, "USD", Metadata.NONE);
+    private static final Operation TOP_UP = new Operation.Transfer("funding:USD", "ann", 1, "USD", Metadata.NONE);
 
     @Test
     void aShortPartitionDoesNotLengthenAHold() {
@@ -99,7 +99,7 @@ final class LedgerTimeTest extends LedgerTimeScript {
     void oneClockThatIsBehindHidesNoFullStopFromACapture(int behind) {
         Cluster cluster = started(Plan.calm());
         long expiry = placeHold(cluster);
-        Order capture = captureOf(cluster, "hold", HOLD_SECONDS);
+        Operation capture = captureOf(cluster, "hold", HOLD_SECONDS);
         cluster.machine(2).kill();
         cluster.machine(behind).shiftClock(Duration.ofHours(-1));
         cluster.scheduler.runFor(Duration.ofSeconds(5));
@@ -112,10 +112,10 @@ final class LedgerTimeTest extends LedgerTimeScript {
     @Test
     void oneClockThatIsAheadNeitherStopsACaptureNorExcusesALateOne() {
         Cluster cluster = withTwoClocksApartBy(Duration.ofHours(1));
-        Order timely = captureOf(cluster, "timely", 15);
+        Operation timely = captureOf(cluster, "timely", 15);
         assertApplied(cluster, "capture", timely);
-        assertApplied(cluster, "back", new Order.Transfer("shop", "ann", 10, "USD", Metadata.NONE));
-        Order late = captureOf(cluster, "late", 15);
+        assertApplied(cluster, "back", new Operation.Transfer("shop", "ann", 10, "USD", Metadata.NONE));
+        Operation late = captureOf(cluster, "late", 15);
 
         List.of(0, 1).forEach(id -> cluster.machine(id).kill());
         cluster.machine(1).shiftClock(Duration.ofHours(-1));
@@ -129,7 +129,7 @@ final class LedgerTimeTest extends LedgerTimeScript {
     @Test
     void aStopIsNotTakenForProofOfAClockThatIsAheadByAsMuch() {
         Cluster cluster = withTwoClocksApartBy(Duration.ofSeconds(5));
-        Order late = captureOf(cluster, "late", 20);
+        Operation late = captureOf(cluster, "late", 20);
         long expiry = cluster.scheduler.nowNanos() + Duration.ofSeconds(20).toNanos();
         List.of(0, 1).forEach(id -> cluster.machine(id).kill());
         cluster.scheduler.runFor(Duration.ofSeconds(4));
@@ -172,12 +172,12 @@ final class LedgerTimeTest extends LedgerTimeScript {
     }
 
     private static void assertHoldKeepsItsLifeAsTheThirdReturns(Cluster cluster, int lagSeconds) {
-        assertApplied(cluster, "more", new Order.Transfer("funding:USD", "ann", 10, "USD", Metadata.NONE));
+        assertApplied(cluster, "more", new Operation.Transfer("funding:USD", "ann", 10, "USD", Metadata.NONE));
         cluster.scheduler.runFor(Duration.ofMinutes(7));
         long time = call(cluster, gateway -> gateway.tick(0));
         assertThat(Math.round((cluster.machine(0).wallMicros() - time) / 1e6)).as("the lag").isEqualTo(lagSeconds);
-        Order timely = captureOf(cluster, "timely", 30);
-        Order late = captureOf(cluster, "late", 30);
+        Operation timely = captureOf(cluster, "timely", 30);
+        Operation late = captureOf(cluster, "late", 30);
         long expiry = cluster.scheduler.nowNanos() + Duration.ofSeconds(30).toNanos();
         cluster.start(2);
         cluster.scheduler.runFor(Duration.ofSeconds(27));
@@ -237,7 +237,7 @@ final class LedgerTimeTest extends LedgerTimeScript {
     void aHoldIsNotCapturedWhileTheClocksHaveJumpedPastItsExpiry() {
         Cluster cluster = started(Plan.calm());
         placeHold(cluster);
-        Order capture = captureOf(cluster, "hold", HOLD_SECONDS);
+        Operation capture = captureOf(cluster, "hold", HOLD_SECONDS);
         shiftClocks(cluster, Duration.ofHours(1));
         assertThatThrownBy(() -> call(cluster, gateway -> gateway.submit("capture", capture)))
                 .hasMessage(IN_DOUBT);
@@ -252,7 +252,7 @@ final class LedgerTimeTest extends LedgerTimeScript {
         openAccounts(cluster);
         shiftClocks(cluster, Duration.ofHours(1));
         cluster.scheduler.runFor(Duration.ofSeconds(5));
-        Order capture = captureOf(cluster, "hold", 1800);
+        Operation capture = captureOf(cluster, "hold", 1800);
         cluster.scheduler.runFor(Duration.ofSeconds(610));
         assertThat(assertApplied(cluster, "capture", capture).time())
                 .isGreaterThan(cluster.machine(0).wallMicros() - 1_000_000);
@@ -266,7 +266,7 @@ final class LedgerTimeTest extends LedgerTimeScript {
         openAccounts(cluster);
         shiftClocks(cluster, Duration.ofHours(hoursBeforeTheHold));
         cluster.scheduler.runFor(Duration.ofSeconds(5));
-        Order capture = captureOf(cluster, "hold", 15);
+        Operation capture = captureOf(cluster, "hold", 15);
         cluster.ids().forEach(id -> cluster.machine(id).kill());
         shiftClocks(cluster, Duration.ofHours(hoursDuringTheStop));
         cluster.scheduler.runFor(Duration.ofSeconds(16));
@@ -282,9 +282,9 @@ final class LedgerTimeTest extends LedgerTimeScript {
     void oneMonotonicClockMeasuresAStopDuringWhichTheClocksGoBack(int running) {
         Cluster cluster = started(Plan.calm());
         openAccounts(cluster);
-        assertApplied(cluster, "more", new Order.Transfer("funding:USD", "ann", 10, "USD", Metadata.NONE));
-        Order late = captureOf(cluster, "late", 30);
-        Order timely = captureOf(cluster, "timely", 60);
+        assertApplied(cluster, "more", new Operation.Transfer("funding:USD", "ann", 10, "USD", Metadata.NONE));
+        Operation late = captureOf(cluster, "late", 30);
+        Operation timely = captureOf(cluster, "timely", 60);
         cluster.scheduler.runFor(Duration.ofSeconds(1));
         cluster.machine(running).kill();
         cluster.ids().stream().filter(id -> id != running).forEach(id -> cluster.machine(id).losePower());
@@ -299,7 +299,7 @@ final class LedgerTimeTest extends LedgerTimeScript {
     void afterEveryMachineHasRebootedACaptureWaitsForTheOperator() {
         Cluster cluster = started(Plan.calm());
         openAccounts(cluster);
-        Order capture = captureOf(cluster, "hold", HOLD_SECONDS);
+        Operation capture = captureOf(cluster, "hold", HOLD_SECONDS);
         cluster.ids().forEach(id -> cluster.machine(id).losePower());
         started(cluster);
         assertThatThrownBy(() -> call(cluster, gateway -> gateway.submit("capture", capture)))
@@ -313,7 +313,7 @@ final class LedgerTimeTest extends LedgerTimeScript {
     void aCaptureNeedsNoOperatorAfterARebootWithNoTimeDaemon() {
         Cluster cluster = started(Plan.calm());
         openAccounts(cluster);
-        Order capture = captureOf(cluster, "hold", HOLD_SECONDS);
+        Operation capture = captureOf(cluster, "hold", HOLD_SECONDS);
         cluster.ids().forEach(id -> cluster.machine(id).losePower());
         assertApplied(started(cluster), "capture", capture);
     }
@@ -324,9 +324,9 @@ final class LedgerTimeTest extends LedgerTimeScript {
     void aTimeDaemonEndsThatWaitOnlyIfItBearsOutLedgerTime(int stepSeconds, long errorMillis, boolean ends) {
         Cluster cluster = started(Plan.calm());
         openAccounts(cluster);
-        assertApplied(cluster, "more", new Order.Transfer("funding:USD", "ann", 10, "USD", Metadata.NONE));
-        Order late = captureOf(cluster, "late", 30);
-        Order timely = captureOf(cluster, "timely", 3600);
+        assertApplied(cluster, "more", new Operation.Transfer("funding:USD", "ann", 10, "USD", Metadata.NONE));
+        Operation late = captureOf(cluster, "late", 30);
+        Operation timely = captureOf(cluster, "timely", 3600);
         cluster.ids().forEach(id -> cluster.machine(id).losePower());
         cluster.scheduler.runFor(Duration.ofSeconds(40));
         shiftClocks(cluster, Duration.ofSeconds(stepSeconds));
@@ -359,13 +359,13 @@ final class LedgerTimeTest extends LedgerTimeScript {
     void twoQuickRestartsOfAllNodesNeedNoOperator() {
         Cluster cluster = started(Plan.calm());
         openAccounts(cluster);
-        Order capture = captureOf(cluster, "hold", HOLD_SECONDS);
+        Operation capture = captureOf(cluster, "hold", HOLD_SECONDS);
         cluster.scheduler.runFor(Duration.ofSeconds(3));
         for (int stop = 0; stop < 2; stop++) {
             cluster.ids().forEach(id -> cluster.machine(id).kill());
             cluster.ids().forEach(cluster::start);
             cluster.demand("a leader", () -> !cluster.leadersOf(0).isEmpty());
-            assertApplied(cluster, "top-up " + stop, new Order.Transfer("funding:USD", "ann", 1, "USD", Metadata.NONE));
+            assertApplied(cluster, "top-up " + stop, new Operation.Transfer("funding:USD", "ann", 1, "USD", Metadata.NONE));
         }
         assertApplied(cluster, "capture", capture);
     }
@@ -375,15 +375,15 @@ final class LedgerTimeTest extends LedgerTimeScript {
     void aStopAfterQuickRestartsIsMeasuredThoughTheClocksGoBack() {
         Cluster cluster = started(Plan.calm());
         openAccounts(cluster);
-        assertApplied(cluster, "more", new Order.Transfer("funding:USD", "ann", 10, "USD", Metadata.NONE));
-        Order late = captureOf(cluster, "late", 30);
-        Order timely = captureOf(cluster, "timely", 60);
+        assertApplied(cluster, "more", new Operation.Transfer("funding:USD", "ann", 10, "USD", Metadata.NONE));
+        Operation late = captureOf(cluster, "late", 30);
+        Operation timely = captureOf(cluster, "timely", 60);
         cluster.scheduler.runFor(Duration.ofSeconds(3));
         for (int stop = 0; stop < 2; stop++) {
             cluster.ids().forEach(id -> cluster.machine(id).kill());
             cluster.ids().forEach(cluster::start);
             cluster.demand("a leader", () -> !cluster.leadersOf(0).isEmpty());
-            assertApplied(cluster, "top-up " + stop, new Order.Transfer("funding:USD", "ann", 1, "USD", Metadata.NONE));
+            assertApplied(cluster, "top-up " + stop, new Operation.Transfer("funding:USD", "ann", 1, "USD", Metadata.NONE));
         }
         cluster.ids().forEach(id -> cluster.machine(id).kill());
         cluster.scheduler.runFor(Duration.ofSeconds(40));

@@ -17,13 +17,13 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Arbiter.History;
-import org.payledger.consensus.ForceOrder;
+import org.payledger.consensus.ForceRequest;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.consensus.ReplicaStatus.Phase;
 import org.payledger.consensus.core.Lineage;
 import org.payledger.consensus.core.Position;
 import org.payledger.ledger.model.SlotMap;
-import org.payledger.server.archive.Claims;
+import org.payledger.server.archive.ArchiveFences;
 import org.payledger.server.archive.ClusterArchive;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.host.ShardHost;
@@ -38,8 +38,8 @@ final class Lineages {
     /**
      * Something that a copy may be declined for lacking.
      *
-     * @param entry null for an order that other shards have counted on, which its node holds before any log does
-     * @param lineage that of the node's copy then. Such an order goes with that copy, if it is set aside
+     * @param entry null for a force request that other shards have counted on, which its node holds before any log does
+     * @param lineage that of the node's copy then. Such a force request goes with that copy, if it is set aside
      */
     private record Milestone(int shard, Fate lack, long nanos, @Nullable Position entry, int node,
             Lineage lineage) {}
@@ -50,8 +50,8 @@ final class Lineages {
 
     private record Progress(int forcedQuorums, long index) {}
 
-    /** A copy as it was when it got an order. It had applied all that its shard answered before {@code heldUntil}. */
-    private record Ordered(Branch from, Set<Milestone> held, long index, long heldUntil, long givenNanos) {}
+    /** A copy as it was when it got a force request. It had applied all that its shard answered before {@code heldUntil}. */
+    private record Requested(Branch from, Set<Milestone> held, long index, long heldUntil, long givenNanos) {}
 
     /** One lineage of one shard. */
     private static final class Branch {
@@ -80,11 +80,11 @@ final class Lineages {
     private final List<Integer> forcedShards = new ArrayList<>();
     private final Map<Holder, Branch> led = new HashMap<>();
     private final Map<Holder, Progress> applied = new HashMap<>();
-    private final Set<Holder> everOrdered = new HashSet<>();
-    private final Map<Holder, Ordered> ordered = new HashMap<>();
-    /** Until when other shards' orders may have counted on a copy's. */
+    private final Set<Holder> everRequested = new HashSet<>();
+    private final Map<Holder, Requested> requested = new HashMap<>();
+    /** Until when other shards' force requests may have counted on a copy's. */
     private final Map<Holder, Long> undecided = new LinkedHashMap<>();
-    /** For a shard that has yet to serve again, the log for which it answered an order that was then obeyed. */
+    /** For a shard that has yet to serve again, the log for which it answered a force request that was then obeyed. */
     private final Map<Integer, StoredLog> countedOn = new HashMap<>();
     /** For each of those shards, the ones that obeyed. */
     private final Map<Integer, Set<Integer>> countedOnBy = new HashMap<>();
@@ -129,7 +129,7 @@ final class Lineages {
         });
     }
 
-    void noteOrder(Holder copy) {
+    void noteForceRequest(Holder copy) {
         StoredLog log = logOf(copy);
         Branch branch = branchOf(copy, log.lineage());
         Progress progress = applied.get(copy);
@@ -137,18 +137,18 @@ final class Lineages {
                 ? 0
                 : Math.min(progress.index, log.last().index());
         long heldUntil = branch.reached.tailMap(index, false).values().stream().min(Long::compare).orElse(now());
-        ordered.put(copy, new Ordered(branch, heldBy(copy, log), index, heldUntil, now()));
+        requested.put(copy, new Requested(branch, heldBy(copy, log), index, heldUntil, now()));
         undecided.put(copy, Long.MAX_VALUE);
-        everOrdered.add(copy);
+        everRequested.add(copy);
     }
 
-    /** Call it on a cluster that is well. Returns the copies that have ever had an order. */
-    Set<Holder> endEarlierOrders() {
+    /** Call it on a cluster that is well. Returns the copies that have ever had a force request. */
+    Set<Holder> endEarlierForceRequests() {
         undecided.clear();
-        return Set.copyOf(everOrdered);
+        return Set.copyOf(everRequested);
     }
 
-    /** No other shard counts on an order that is declined, but one may have on an order that ends in another way. */
+    /** No other shard counts on a force request that is declined, but one may have on a force request that ends in another way. */
     void noteEnd(Holder copy, Fate fate) {
         undecided.computeIfPresent(copy, (_, _) -> fate.isOnItsMerits() ? null : now());
     }
@@ -219,12 +219,12 @@ final class Lineages {
         if (log.voters().equals(List.of(copy.node()))) branchOf(copy, log.lineage());
     }
 
-    /** Of a copy that has been given an order. */
+    /** Of a copy that has been given a force request. */
     boolean hasObeyed(Holder copy) {
-        return !ordered.containsKey(copy);
+        return !requested.containsKey(copy);
     }
 
-    /** Whether an order has rested on this copy or on its source, and its shard has gone no other way since. */
+    /** Whether a force request has rested on this copy or on its source, and its shard has gone no other way since. */
     boolean mayBeTheLast(Holder copy) {
         StoredLog log = logOf(copy);
         return log.exists() && (countedOn.containsKey(copy.shard())
@@ -235,35 +235,35 @@ final class Lineages {
         return branchOf(copy, logOf(copy).lineage()).equals(latest.get(copy.shard()));
     }
 
-    /** Whether the count of forced quorums favours one copy, and the date the other. So is a pair whose lesser has no claim. */
+    /** Whether the count of forced quorums favours one copy, and the date the other. So is a pair whose lesser has no fence. */
     boolean areAtOdds(Holder one, Holder other) {
         Lineage own = logOf(one).lineage();
         Lineage theirs = logOf(other).lineage();
         Holder lesser = own.overrules(theirs) ? other : one;
-        return own.disputes(theirs) || theirs.disputes(own) || (!own.equals(theirs) && lacksAClaim(lesser));
+        return own.disputes(theirs) || theirs.disputes(own) || (!own.equals(theirs) && lacksAFence(lesser));
     }
 
-    boolean isClaimed(int shard, Lineage lineage) {
+    boolean isFenced(int shard, Lineage lineage) {
         return !cluster.bucket.store
                 .namesWith("/claims/shard-" + shard + "-" + HexFormat.of().toHexDigits(lineage.id())).isEmpty();
     }
 
-    boolean hasOnlyARivalsClaim(int shard) {
+    boolean hasOnlyARivalsFence(int shard) {
         try {
-            Claims claims = Claims.in(new ClusterArchive(cluster.bucket.store, cluster.map().cluster()));
+            ArchiveFences fences = ArchiveFences.in(new ClusterArchive(cluster.bucket.store, cluster.map().cluster()));
             return !cluster.bucket.wasDamaged("/claims/") && latestOf(shard)
-                    .filter(own -> !claims.admit(shard, new History(own.forcedQuorums(), own.id()))).isPresent();
+                    .filter(own -> !fences.admit(shard, new History(own.forcedQuorums(), own.id()))).isPresent();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    private boolean lacksAClaim(Holder copy) {
+    private boolean lacksAFence(Holder copy) {
         StoredLog log = logOf(copy);
         ClusterMap map = cluster.process(copy.node()).map();
         return map.archive() != null && map.format() == ClusterMap.FORMAT && log.last().index() > 0
                 && log.lineage().forcedQuorums() > 0
-                && (!isClaimed(copy.shard(), log.lineage()) || cluster.bucket.hasFailedLately(copy.node()));
+                && (!isFenced(copy.shard(), log.lineage()) || cluster.bucket.hasFailedLately(copy.node()));
     }
 
     boolean wasForced(int node) {
@@ -276,7 +276,7 @@ final class Lineages {
                 .anyMatch(loss -> loss.shard == shard && !window.before(loss.during) && !loss.during.before(window));
     }
 
-    /** The shards that obeyed an order which counted on another shard's, though that one then served again without it. */
+    /** The shards that obeyed a force request which counted on another shard's, though that one then served again without it. */
     Set<Integer> parted() {
         return Set.copyOf(parted);
     }
@@ -334,30 +334,30 @@ final class Lineages {
     }
 
     private Branch fork(Holder copy, Lineage lineage) {
-        Ordered order = ordered.remove(copy);
-        if (order == null) throw new AssertionError(copy + " was forced with no order");
+        Requested forceRequest = requested.remove(copy);
+        if (forceRequest == null) throw new AssertionError(copy + " was forced with no force request");
         var branch = new Branch();
-        branch.parent = order.from;
+        branch.parent = forceRequest.from;
         branch.survivor = copy.node();
         branch.forcedQuorums = lineage.forcedQuorums() - 1;
-        order.held.stream().filter(kept -> kept.entry == null || kept.entry.index() <= lineage.fromIndex())
+        forceRequest.held.stream().filter(kept -> kept.entry == null || kept.entry.index() <= lineage.fromIndex())
                 .forEach(branch.milestones::add);
-        branch.reached.putAll(order.from.reached.headMap(order.index, true));
-        branch.reached.put(order.index + 1, order.heldUntil);
+        branch.reached.putAll(forceRequest.from.reached.headMap(forceRequest.index, true));
+        branch.reached.put(forceRequest.index + 1, forceRequest.heldUntil);
         // Whoever stays behind in the old lineage lacks all that the new one answers.
-        order.from.reached.putIfAbsent(Long.MAX_VALUE, now());
+        forceRequest.from.reached.putIfAbsent(Long.MAX_VALUE, now());
         undecided.keySet().removeIf(other -> other.shard() == copy.shard());
         undecided.forEach((other, until) -> {
             // A copy answers for its shard only once its peers have had their time.
-            long answersFrom = Objects.requireNonNull(ordered.get(other)).givenNanos + ForceOrder.WATCH.toNanos();
-            if (until > order.givenNanos + ForceOrder.WATCH.toNanos() && Math.min(until, now()) > answersFrom
+            long answersFrom = Objects.requireNonNull(requested.get(other)).givenNanos + ForceRequest.WATCH.toNanos();
+            if (until > forceRequest.givenNanos + ForceRequest.WATCH.toNanos() && Math.min(until, now()) > answersFrom
                     && cluster.leadersOf(other.shard()).isEmpty())
                 noteCountedOn(other, copy.shard());
         });
         note(branch, copy, Fate.LACKS_A_FORCING, lineage.fromIndex() + 1);
         noteCrossings(copy.shard(), branch);
         cluster.invariants.forgetStates(copy.shard(), lineage.forcedQuorums());
-        losses.add(new Loss(copy.shard(), new Window(order.heldUntil, now())));
+        losses.add(new Loss(copy.shard(), new Window(forceRequest.heldUntil, now())));
         forcedShards.add(copy.shard());
         countedOn.remove(copy.shard());
         countedOnBy.remove(copy.shard());
@@ -370,13 +370,13 @@ final class Lineages {
         var milestone = new Milestone(copy.shard(), Fate.LACKS_A_FORCING, now(), null, copy.node(),
                 logOf(copy).lineage());
         milestones.add(milestone);
-        Ordered order = Objects.requireNonNull(ordered.get(copy));
-        order.held.add(milestone);
+        Requested forceRequest = Objects.requireNonNull(requested.get(copy));
+        forceRequest.held.add(milestone);
         countedOn.merge(copy.shard(), logOf(copy), (one, other) -> one.isBehind(other) ? other : one);
-        // The operator has vouched that any other lineage of this shard is gone, whatever becomes of the copy's own order.
-        if (latest.getOrDefault(copy.shard(), order.from).equals(order.from)) return;
-        losses.add(new Loss(copy.shard(), new Window(order.heldUntil, now())));
-        makeLatest(copy.shard(), order.from);
+        // The operator has vouched that any other lineage of this shard is gone, whatever becomes of the copy's own force request.
+        if (latest.getOrDefault(copy.shard(), forceRequest.from).equals(forceRequest.from)) return;
+        losses.add(new Loss(copy.shard(), new Window(forceRequest.heldUntil, now())));
+        makeLatest(copy.shard(), forceRequest.from);
     }
 
     /** The lineage that is given up lacks all that is answered from now on, until it is the latest again. */

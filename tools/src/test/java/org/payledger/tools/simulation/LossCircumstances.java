@@ -53,7 +53,7 @@ final class LossCircumstances {
         leaders.keySet().removeIf(shard -> cluster.leadersOf(shard).stream().noneMatch(doomed::contains));
     }
 
-    /** Call it once an order has been obeyed. A loss that ends in another way counts for nothing. */
+    /** Call it once a force request has been obeyed. A loss that ends in another way counts for nothing. */
     void noteForced(Set<Integer> forcedBefore, List<Integer> forcedNow, WrongClocks clocks) {
         if (clocks.any(Duration::isPositive)) met.add(Rare.LOSS_WITH_CLOCKS_AHEAD);
         if (clocks.any(Duration::isNegative)) met.add(Rare.LOSS_WITH_CLOCKS_BEHIND);

@@ -10,7 +10,7 @@ import org.payledger.server.cluster.ClusterMap;
 import org.payledger.simulator.SimulatedProcess;
 
 /**
- * Up to three losses of a quorum in a row, which take acknowledged writes with them. A later one comes during the orders of the one
+ * Up to three losses of a quorum in a row, which take acknowledged writes with them. A later one comes during the force requests of the one
  * before, during its mending, or after it. The cluster grows and its clocks go wrong before, between and after.
  */
 final class Losses {
@@ -61,10 +61,10 @@ final class Losses {
         bringAllBack();
         clocks.putRight();
         rescue.losePowerBesideAnEarlierSurvivor(traffic);
-        // A survivor may lead for a moment before a rival overrules it, and an order may need some node to be stopped.
+        // A survivor may lead for a moment before a rival overrules it, and a force request may need some node to be stopped.
         for (int round = 0; round < 2; round++) {
             cluster.await(cluster::isWell, Duration.ofSeconds(10));
-            rescue.awaitClaims();
+            rescue.awaitFences();
             rescue.force(() -> false);
             bringAllBack();
         }
@@ -115,7 +115,7 @@ final class Losses {
         if (!cutShort) goOnAfter(isLast);
     }
 
-    /** Does what {@code status} asks, once the orders have long waited beside two clocks between which nothing decides. */
+    /** Does what {@code status} asks, once the force requests have long waited beside two clocks between which nothing decides. */
     private void correctTiedClocks(long sinceNanos) {
         if (cluster.scheduler.nowNanos() - sinceNanos > Duration.ofSeconds(20).toNanos() && clocks.any(_ -> true)
                 && cluster.running().stream().anyMatch(this::isTrulyTied)) {
@@ -197,7 +197,7 @@ final class Losses {
         cluster.await(cluster::isWell, Duration.ofMillis(random.nextBoolean() ? random.nextInt(3000) : 10_000));
     }
 
-    /** A lone survivor that reboots needs a new order. It has then been forced more often than its rival will be. */
+    /** A lone survivor that reboots needs a new force request. It has then been forced more often than its rival will be. */
     private void rebootAndForceAgain() {
         List<Integer> survivors = cluster.running().stream().map(node -> node.id).filter(cluster.lineages::wasForced)
                 .toList();
@@ -214,7 +214,7 @@ final class Losses {
                 random.nextInt(3) == 0 && cluster.isNeededNowhere(id) && !cluster.lineages.wasForced(id)));
     }
 
-    /** It wakes at some point of the orders or of the mending. */
+    /** It wakes at some point of the force requests or of the mending. */
     private void pauseInTraffic(int id) {
         traffic.burst(20);
         runFor(random.nextInt(20));

@@ -113,7 +113,7 @@ final class Nemesis {
             case ADD_NODE -> operator.addNode();
             case DRAIN_NODE -> operator.drain(id);
             case ADD_SHARDS -> operator.addShards();
-            case NEEDLESS_ORDER -> whenWell(() -> quorums.orderNeedlessly(id));
+            case NEEDLESS_FORCE_REQUEST -> whenWell(() -> quorums.requestForceNeedlessly(id));
             case FORCED_QUORUM -> whenWell(quorums::forceWithoutLoss);
             case BACKUP -> backups.begin(id);
             case UPGRADE -> upgrade();

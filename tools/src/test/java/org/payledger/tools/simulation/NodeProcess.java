@@ -95,8 +95,8 @@ final class NodeProcess {
         var chart = id % 2 == 0 ? new MapChart(maps) : new MapChart(maps, _ -> 1);
         process.routeBy(() -> chart.layout().grid());
         Loops loops = process.loops();
-        var consensus = new ConsensusOptions(directory.consensus(), witnessesOn(machine),
-                Tuning.DEFAULT.electionTimeout(), plan.benchAfter(), plan.checkpointLogBytes(),
+        var consensus = new ConsensusOptions(directory.consensus(), freshnessMarkersOn(machine),
+                Tuning.DEFAULT.electionTimeout(), plan.deactivateAfter(), plan.checkpointLogBytes(),
                 _ -> plan.logRoomBytes(), plan.thrifty(),
                 Long.toString(machine.bootId()), loops.first().nanoTime());
         var environment = new Node.Environment(loops, process.network(), directory, maps, chart, consensus,
@@ -119,7 +119,7 @@ final class NodeProcess {
         return new NodeDirectory(disk.root().resolve("node"));
     }
 
-    static Path witnessesOn(Machine machine) {
+    static Path freshnessMarkersOn(Machine machine) {
         return machine.memory().root().resolve("witness");
     }
 

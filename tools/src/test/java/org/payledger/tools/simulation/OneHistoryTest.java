@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.consensus.Arbiter;
-import org.payledger.server.archive.Claims;
+import org.payledger.server.archive.ArchiveFences;
 import org.payledger.server.shipping.ArchiveTerms;
 import org.payledger.server.shipping.CopyRequest;
 import org.payledger.server.shipping.Waiver;
@@ -19,16 +19,16 @@ import org.payledger.testkit.KnownIssue;
 
 /** The archive decides which history of a shard may serve. Node 2 is the survivor, and no payment is sent unless a test says so. */
 final class OneHistoryTest extends ArchivedShard {
-    private static final String CLAIMED = "a forced quorum has claimed the shard for another copy";
+    private static final String FENCED = "a forced quorum has fenced the shard for another copy";
 
     @Test
-    void anOrderIsDeclinedWhileTheOldSideUploadsAndNeverStopsIt() throws IOException {
+    void aForceRequestIsDeclinedWhileTheOldSideUploadsAndNeverStopsIt() throws IOException {
         cutTheSurvivorOff();
 
         CopyRequest.Answer answer = archive.ask(2, 0);
         assertThat(answer.stage()).isEqualTo(CopyRequest.Stage.FAILED);
         assertThat(answer.news().getLast()).contains("still gets uploads");
-        orderBesideTheOthers(script.terms());
+        requestForceBesideTheOthers(script.terms());
         assertLedThroughout(30);
         assertThat(script.problem(2, 0)).contains("still gets uploads");
 
@@ -41,30 +41,30 @@ final class OneHistoryTest extends ArchivedShard {
     void anIdleOldLeaderStopsBeforeASurvivorThatDoesWithoutTheArchiveServes() {
         cutTheSurvivorOff();
 
-        orderBesideTheOthers(ArchiveTerms.WITHOUT);
+        requestForceBesideTheOthers(ArchiveTerms.WITHOUT);
 
         assertThat(cluster.await(() -> cluster.leadersOf(0).size() > 1, Duration.ofSeconds(40))).isFalse();
         assertThat(cluster.leadersOf(0)).containsExactly(2);
-        assertThat(problems()).contains(CLAIMED);
+        assertThat(problems()).contains(FENCED);
     }
 
     @Test
-    void aClaimIsWithdrawnIfTheOldSideStirsAfterIt() throws IOException {
+    void aFenceIsWithdrawnIfTheOldSideStirsAfterIt() throws IOException {
         cutTheSurvivorOff();
         archive.bucket.failing.putAll(Map.of(0, 1.0, 1, 1.0));
         archive.ask(2, 0);
-        orderBesideTheOthers(script.terms());
-        cluster.demand("the claim", () -> !archive.store.namesWith("/claims/").isEmpty());
-        // The old leader's next upload is under way when the claim is made.
-        var claim = new TreeMap<>(archive.store.objects);
+        requestForceBesideTheOthers(script.terms());
+        cluster.demand("the fence", () -> !archive.store.namesWith("/claims/").isEmpty());
+        // The old leader's next upload is under way when the fence is made.
+        var fence = new TreeMap<>(archive.store.objects);
         archive.store.namesWith("/claims/").forEach(archive.store.objects::remove);
         archive.bucket.failing.clear();
         script.runFor(2);
-        archive.store.objects.putAll(claim);
+        archive.store.objects.putAll(fence);
 
         script.assertDeclined(2, 0, "still gets uploads");
 
-        assertThat(Claims.in(stored).of(0)).isEmpty();
+        assertThat(ArchiveFences.in(stored).of(0)).isEmpty();
         assertLedThroughout(20);
     }
 
@@ -92,27 +92,27 @@ final class OneHistoryTest extends ArchivedShard {
         script.start(0, 1, 3);
 
         assertThat(cluster.await(() -> cluster.leadersOf(0).size() > 1, Duration.ofSeconds(30))).isFalse();
-        assertThat(problems()).contains(CLAIMED);
+        assertThat(problems()).contains(FENCED);
         cluster.simulation.network().heal();
         script.awaitWell();
         assertThat(script.balance("ann")).isEqualTo(2);
     }
 
     @Test
-    void aSurvivorClaimsOnceItReachesTheArchiveAndAgainIfTheClaimIsLost() throws IOException {
+    void aSurvivorFencesOnceItReachesTheArchiveAndAgainIfTheFenceIsLost() throws IOException {
         forceWithoutTheArchive();
 
         archive.bucket.failing.clear();
         assertLedThroughout(10);
-        List<Arbiter.History> claims = Claims.in(stored).of(0);
+        List<Arbiter.History> fences = ArchiveFences.in(stored).of(0);
         archive.store.namesWith("/claims/").forEach(archive.store.objects::remove);
         assertLedThroughout(10);
 
-        assertThat(Claims.in(stored).of(0)).hasSize(1).isEqualTo(claims);
+        assertThat(ArchiveFences.in(stored).of(0)).hasSize(1).isEqualTo(fences);
     }
 
     @Test
-    void anOrderThatDoesWithoutTheArchiveWritesNothingToABareMountPoint() {
+    void aForceRequestThatDoesWithoutTheArchiveWritesNothingToABareMountPoint() {
         var bare = new SimulatedStore(() -> 0);
         script.kill(0, 1, 2);
         archive.bucket.apart.put(Bucket.SETTINGS.location(), _ -> bare);
@@ -126,12 +126,12 @@ final class OneHistoryTest extends ArchivedShard {
     }
 
     @Test
-    void aSurvivorIsNotStoppedByTheClaimOfItsOwnDeclinedOrder() throws IOException {
+    void aSurvivorIsNotStoppedByTheFenceOfItsOwnDeclinedForceRequest() throws IOException {
         script.kill(0, 1);
         archive.ask(2, 0);
-        script.orderWithMap(2, 0);
-        cluster.demand("the claim", () -> !archive.store.namesWith("/claims/").isEmpty());
-        cluster.demand("a reading of it", () -> problems().contains(CLAIMED));
+        script.requestForceWithMap(2, 0);
+        cluster.demand("the fence", () -> !archive.store.namesWith("/claims/").isEmpty());
+        cluster.demand("a reading of it", () -> problems().contains(FENCED));
         archive.bucket.failing.put(2, 1.0);
         script.assertDeclined(2, 0, "cannot be used");
 
@@ -140,11 +140,11 @@ final class OneHistoryTest extends ArchivedShard {
         archive.bucket.failing.clear();
 
         assertLedThroughout(20);
-        assertThat(Claims.in(stored).of(0)).hasSize(1);
+        assertThat(ArchiveFences.in(stored).of(0)).hasSize(1);
     }
 
     @Test
-    void noDateDecidesBetweenASurvivorWithNoClaimAndARivalWithOne() throws IOException {
+    void noDateDecidesBetweenASurvivorWithNoFenceAndARivalWithOne() throws IOException {
         script.kill(1, 2);
         script.forceWithMap(0, 0);
         archive.depositAndShip();
@@ -158,7 +158,7 @@ final class OneHistoryTest extends ArchivedShard {
         archive.bucket.failing.clear();
         script.runFor(10);
         assertThat(cluster.leadersOf(0)).isEmpty();
-        assertThat(problems()).contains(CLAIMED);
+        assertThat(problems()).contains(FENCED);
 
         script.prefer(ArchiveTerms.Preference.REPLICA);
         script.forceWithMap(2, 0);
@@ -166,14 +166,14 @@ final class OneHistoryTest extends ArchivedShard {
     }
 
     @Test
-    void ordersThatOnlyWaitedLeaveNoClaimAgainstReturningNodes() throws IOException {
+    void forceRequestsThatOnlyWaitedLeaveNoFenceAgainstReturningNodes() throws IOException {
         try (var three = new ArchiveScript(Plan.calm(3, 3, 3))) {
             three.depositAndShip();
             three.script.runFor(2);
             three.script.kill(0, 1);
             three.ask(2, 0);
             three.ask(2, 1);
-            three.script.orderWithMap(2, 0, 1);
+            three.script.requestForceWithMap(2, 0, 1);
             three.script.runFor(20);
             assertThat(three.store.namesWith("/claims/")).hasSize(2);
 
@@ -184,15 +184,15 @@ final class OneHistoryTest extends ArchivedShard {
     }
 
     @Test
-    void aClaimWhoseOrderWasVoidedIsMadeGoodByAnother() throws IOException {
+    void aFenceWhoseForceRequestWasVoidedIsMadeGoodByAnother() throws IOException {
         script.kill(0, 1);
         archive.ask(2, 0);
-        script.orderWithMap(2, 0);
-        cluster.demand("the claim", () -> !archive.store.namesWith("/claims/").isEmpty());
+        script.requestForceWithMap(2, 0);
+        cluster.demand("the fence", () -> !archive.store.namesWith("/claims/").isEmpty());
         losePower();
-        assertThat(problems()).contains(CLAIMED);
+        assertThat(problems()).contains(FENCED);
 
-        cluster.ids().forEach(id -> cluster.order(id, 0, List.of(), script.recorded));
+        cluster.ids().forEach(id -> cluster.requestForce(id, 0, List.of(), script.recorded));
 
         script.awaitWell();
         assertThat(archive.balanceAfterADeposit()).isEqualTo(2);
@@ -241,7 +241,7 @@ final class OneHistoryTest extends ArchivedShard {
 
     /** To the survivor, this looks just like the reboot above. */
     @Test
-    void aSurvivorsDiskFromBeforeOthersJoinedDoesNotServeOnItsClaim() throws IOException {
+    void aSurvivorsDiskFromBeforeOthersJoinedDoesNotServeOnItsFence() throws IOException {
         script.kill(0, 1);
         archive.ask(2, 0);
         script.forceWithMap(2, 0);
@@ -325,8 +325,8 @@ final class OneHistoryTest extends ArchivedShard {
         script.runFor(8);
     }
 
-    private void orderBesideTheOthers(ArchiveTerms terms) {
-        cluster.order(2, 0, List.of(0, 1), script.recorded, terms);
+    private void requestForceBesideTheOthers(ArchiveTerms terms) {
+        cluster.requestForce(2, 0, List.of(0, 1), script.recorded, terms);
     }
 
     private void forceWithoutTheArchive() {

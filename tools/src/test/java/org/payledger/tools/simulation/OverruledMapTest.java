@@ -21,7 +21,7 @@ import org.payledger.simulator.Simulation;
 final class OverruledMapTest {
     /** When the lost nodes start again, and whether the survivor can hear them before its version jumps. */
     enum Return {
-        AT_THE_JUMP, AT_ONCE_UNHEARD, AT_ONCE, AT_ONCE_WITH_OLD_PACKETS, AT_ONCE_AFTER_AN_ORDER_WITH_THEIR_MAP
+        AT_THE_JUMP, AT_ONCE_UNHEARD, AT_ONCE, AT_ONCE_WITH_OLD_PACKETS, AT_ONCE_AFTER_A_FORCE_REQUEST_WITH_THEIR_MAP
     }
 
     static Stream<Arguments> returns() {
@@ -50,10 +50,10 @@ final class OverruledMapTest {
             simulation.network().heal();
             cluster.scheduler.runFor(Duration.ofSeconds(2));
 
-            boolean told = how == Return.AT_ONCE_AFTER_AN_ORDER_WITH_THEIR_MAP;
-            if (told) cluster.order(0, 0, List.of(1, 2, 3), added.join());
+            boolean told = how == Return.AT_ONCE_AFTER_A_FORCE_REQUEST_WITH_THEIR_MAP;
+            if (told) cluster.requestForce(0, 0, List.of(1, 2, 3), added.join());
             else
-                cluster.order(0, 0, lost);
+                cluster.requestForce(0, 0, lost);
             assertThat(cluster.scheduler.runUntil(() -> !cluster.leadersOf(0).isEmpty(), Duration.ofSeconds(10)))
                     .isTrue();
             NodeProcess survivor = Objects.requireNonNull(cluster.up(0));

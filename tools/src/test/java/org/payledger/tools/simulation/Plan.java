@@ -107,8 +107,8 @@ record Plan(int nodes, int replicas, int shards, int zones, int mostLoops, boole
     }
 
     /** The seeds that give a node up within seconds bench its replicas before that. */
-    Duration benchAfter() {
-        return Collections.min(List.of(ConsensusOptions.BENCH_AFTER, rebuildAfter.dividedBy(16)));
+    Duration deactivateAfter() {
+        return Collections.min(List.of(ConsensusOptions.DEACTIVATE_AFTER, rebuildAfter.dividedBy(16)));
     }
 
     boolean isOfLosses() {

@@ -35,7 +35,7 @@ enum Rare {
     // Only bare shards are sure to reach these.
     HOARD, REVOKED_DURING_A_PARTITION, LOST_ID_NAMED, WINDOW_ENDED, FACT_GIVEN_UP, OVERDUE, PART_JOINED, PART_INVITED,
     PART_OPENED_ALONE,
-    PART_RETIRED, CLAIM_RENEWED, CLAIM_REDIRECTED, NOTICES_HANDED_OVER, EXCEPTION_REFERRED, MENDED,
+    PART_RETIRED, RESERVATION_RENEWED, RESERVATION_REDIRECTED, NOTICES_HANDED_OVER, EXCEPTION_REFERRED, MENDED,
     // Whole nodes reach these in a forced quorum that loses an acknowledged write.
     WRITES_LOST, LOSS_ON_A_DEPOSED_LEADER, LOSS_WITH_AN_OLD_MAP, LOSS_BESIDE_A_PAUSED_NODE,
     LOSS_DURING_A_MENDING, LOSS_AFTER_A_MENDING, FORCED_AGAIN, FORCED_ON_A_RIVAL, ABANDONED_COPY_RETURNED,
@@ -46,7 +46,7 @@ enum Rare {
     // About one seed of losses in a thousand ends in this.
     STRANDED,
     // Only a seed of losses that has an archive can reach these.
-    COPY_FROM_THE_ARCHIVE, ARCHIVE_ASKED_BESIDE_A_RIVAL, RESTORED_IN_PLACE_OF_AN_ORDER,
+    COPY_FROM_THE_ARCHIVE, ARCHIVE_ASKED_BESIDE_A_RIVAL, RESTORED_IN_PLACE_OF_A_FORCE_REQUEST,
     // This takes a survivor that was forced more often than the one for which it was given up.
     POWER_LOST_BESIDE_AN_EARLIER_SURVIVOR,
     // Few seeds should reach this.
@@ -69,7 +69,7 @@ enum Rare {
             LOSS_WITH_WRONG_CLOCKS, EnumSet.of(LOSS_WITH_CLOCKS_AHEAD, LOSS_WITH_CLOCKS_BEHIND));
     private static final Map<Class<? extends Command>, Rare> BY_COMMAND = Map.of(Command.Join.class, PART_JOINED,
             Command.Invite.class, PART_INVITED, Command.Open.class, PART_OPENED_ALONE, Command.Rest.class, PART_RETIRED,
-            Command.Renew.class, CLAIM_RENEWED, Command.Redirect.class, CLAIM_REDIRECTED, Command.Park.class,
+            Command.Renew.class, RESERVATION_RENEWED, Command.Redirect.class, RESERVATION_REDIRECTED, Command.Park.class,
             NOTICES_HANDED_OVER, Command.Refer.class, EXCEPTION_REFERRED, Command.Rejoin.class, MENDED);
 
     static void findIn(Stream<Command> log, Diary diary) {

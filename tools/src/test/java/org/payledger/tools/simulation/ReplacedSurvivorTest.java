@@ -19,7 +19,7 @@ import org.payledger.tools.chaos.history.Operation.Transfer;
 import org.payledger.tools.chaos.history.Reply;
 
 /**
- * Shard 1's leader stops and is replaced. Then its copy is the last, and is ordered to force the quorum. A third shard is added
+ * Shard 1's leader stops and is replaced. Then its copy is the last, and is asked to force the quorum. A third shard is added
  * before all that, or in between.
  */
 final class ReplacedSurvivorTest {
@@ -82,21 +82,21 @@ final class ReplacedSurvivorTest {
             List<Integer> holders = cluster.map().holdersOf(2);
             lost.addAll(holders.subList(1, 3));
             holders.subList(1, 3).forEach(script::kill);
-            script.orderWithMap(holders.getFirst(), 2);
+            script.requestForceWithMap(holders.getFirst(), 2);
         }
         script.forceWithMap(survivor, 1);
         assertKept(lost, paid);
     }
 
     @Test
-    void theOrderWaitsForAShardThatHasYetToElect() {
+    void theForceRequestWaitsForAShardThatHasYetToElect() {
         grow();
         Reply paid = commitUnbeknownToTheLeader();
         replace();
         List<Integer> lost = loseTheShard();
         List<Integer> late = cluster.map().holdersOf(2).subList(1, 3);
         late.forEach(script::kill);
-        script.orderWithMap(survivor, 1);
+        script.requestForceWithMap(survivor, 1);
         script.runFor(20);
         assertThat(cluster.leadersOf(1)).isEmpty();
         assertThat(script.problem(survivor, 1)).contains("the shards [2] have no leader");
@@ -147,7 +147,7 @@ final class ReplacedSurvivorTest {
     }
 
     private void assertDeclined(List<Integer> lost) {
-        script.orderWithMap(survivor, 1);
+        script.requestForceWithMap(survivor, 1);
         script.assertDeclined(survivor, 1, "lacks the handover of slots");
         lost.forEach(script::start);
         script.awaitWell();

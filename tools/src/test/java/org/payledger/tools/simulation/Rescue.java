@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 import org.payledger.consensus.ReplicaStatus;
 
 /**
- * An operator who follows the runbook after a loss. Every shard with no leader gets an order. One that is declined goes to
+ * An operator who follows the runbook after a loss. Every shard with no leader gets a force request. One that is declined goes to
  * another copy, and when none is left, lost nodes are brought back.
  */
 final class Rescue {
@@ -27,12 +27,12 @@ final class Rescue {
 
     private final Cluster cluster;
     private final RandomGenerator random;
-    private final Orders orders;
+    private final ForceRequestJudge forceRequests;
     private final ArchivedCopies archived;
     private final Set<Holder> declined = new HashSet<>();
     /** The copies that lack a forced quorum. No node's return changes that, so they are not tried while others may come. */
     private final Set<Holder> outdated = new HashSet<>();
-    /** The shards whose last order was declined beside a copy from another forced quorum. */
+    /** The shards whose last force request was declined beside a copy from another forced quorum. */
     private final Set<Integer> atOdds = new HashSet<>();
     /** For some shards, a survivor that was declined for a longer copy, though that lacks a forced quorum. */
     private final Map<Integer, Holder> hidden = new HashMap<>();
@@ -44,14 +44,14 @@ final class Rescue {
     private boolean finished;
     private boolean isAway;
 
-    /** An old copy and an old map together may know nothing of a growth, and then no order can be judged. */
+    /** An old copy and an old map together may know nothing of a growth, and then no force request can be judged. */
     private boolean mapMayBeOld = true;
 
     Rescue(Cluster cluster, RandomGenerator random) {
         this.cluster = cluster;
         this.random = random;
         archived = new ArchivedCopies(cluster, random);
-        orders = new Orders(cluster, archived);
+        forceRequests = new ForceRequestJudge(cluster, archived);
     }
 
     /** Goes on until every shard has a leader, or something else comes first. */
@@ -60,7 +60,7 @@ final class Rescue {
         outdated.clear();
         if (random.nextInt(8) == 0) isolateASurvivor();
         cluster.demand("the forced quorums", () -> {
-            List<Integer> leaderless = orders.shards().filter(this::needsALeader).boxed().toList();
+            List<Integer> leaderless = forceRequests.shards().filter(this::needsALeader).boxed().toList();
             if (leaderless.isEmpty() || interrupted.getAsBoolean()) return true;
             leaderless.forEach(this::tend);
             return false;
@@ -68,14 +68,14 @@ final class Rescue {
         heal();
     }
 
-    /** Follows the orders from now until {@link #finish}. */
+    /** Follows the force requests from now until {@link #finish}. */
     void watch() {
-        orders.follow(networkIsCut || isPartitioned, this::ended);
+        forceRequests.follow(networkIsCut || isPartitioned, this::ended);
         if (!isAway) tendReturned();
         if (!finished) cluster.scheduler.after(Duration.ofMillis(40), this::watch);
     }
 
-    /** Says whether the next loss's partition is in place, in which an order that is still open finds nodes silent. */
+    /** Says whether the next loss's partition is in place, in which a force request that is still open finds nodes silent. */
     void notePartition(boolean lasts) {
         isPartitioned = lasts;
     }
@@ -99,24 +99,24 @@ final class Rescue {
         isAway = false;
     }
 
-    /** A survivor that could make no claim stops once it reads a rival's, and the runbook then has the order given again. */
-    void awaitClaims() {
-        cluster.demand("a claim or a stop of each survivor", () -> orders.shards()
-                .noneMatch(shard -> !needsALeader(shard) && cluster.lineages.hasOnlyARivalsClaim(shard)));
+    /** A survivor that could make no fence stops once it reads a rival's, and the runbook then has the force request given again. */
+    void awaitFences() {
+        cluster.demand("a fence or a stop of each survivor", () -> forceRequests.shards()
+                .noneMatch(shard -> !needsALeader(shard) && cluster.lineages.hasOnlyARivalsFence(shard)));
     }
 
     void finish() {
-        cluster.demand("an end to every order", () -> orders.shards().noneMatch(orders::isOpen));
+        cluster.demand("an end to every force request", () -> forceRequests.shards().noneMatch(forceRequests::isOpen));
         finished = true;
     }
 
     /**
      * The runbook lets no lost node run again with its old data. Here all may, but those that would serve beside a survivor that
-     * is out of their reach and has no claim in their archive, which is one of the manual's limits.
+     * is out of their reach and has no fence in their archive, which is one of the manual's limits.
      */
     void bringBack(int id, boolean empty) {
         if (cluster.machine(id).process() != null) return;
-        orders.follow(networkIsCut || isPartitioned, this::ended);
+        forceRequests.follow(networkIsCut || isPartitioned, this::ended);
         start(id, empty, this::isBeyondWarning);
         mapMayBeOld = false;
         declined.clear();
@@ -126,7 +126,7 @@ final class Rescue {
         List<Holder> lost = abandonedOn(id).filter(mustGo).toList();
         if (empty || !lost.isEmpty()) {
             cluster.invariants.excuseLoss(id);
-            boolean isNeeded = !empty && orders.shards().mapToObj(shard -> new Holder(id, shard))
+            boolean isNeeded = !empty && forceRequests.shards().mapToObj(shard -> new Holder(id, shard))
                     .anyMatch(copy -> !lost.contains(copy) && cluster.lineages.mayBeTheLast(copy));
             cluster.diary.note("node " + id + (isNeeded ? " loses " + lost : " gets an empty disk"));
             if (isNeeded) lost.forEach(cluster::erase);
@@ -156,7 +156,7 @@ final class Rescue {
     }
 
     private Stream<Holder> abandonedOn(int id) {
-        return orders.shards().mapToObj(shard -> new Holder(id, shard)).filter(cluster.lineages::isAbandoned);
+        return forceRequests.shards().mapToObj(shard -> new Holder(id, shard)).filter(cluster.lineages::isAbandoned);
     }
 
     private boolean isBeyondWarning(Holder copy) {
@@ -166,7 +166,7 @@ final class Rescue {
     /** A new shard that has no replica yet gets its founders once shard 0 serves. */
     private boolean needsALeader(int shard) {
         return cluster.leadersOf(shard).isEmpty()
-                && (shard < cluster.map().slotsAfterMove().shards() || orders.copiesOf(shard).findAny().isPresent());
+                && (shard < cluster.map().slotsAfterMove().shards() || forceRequests.copiesOf(shard).findAny().isPresent());
     }
 
     private void ended(Holder copy, Fate fate) {
@@ -182,14 +182,14 @@ final class Rescue {
     }
 
     private List<Holder> rivalsAheadOf(Holder survivor) {
-        return orders.copiesOf(survivor.shard())
+        return forceRequests.copiesOf(survivor.shard())
                 .filter(copy -> (!cluster.lineages.isOfTheLatest(copy) || outdated.contains(copy))
                         && cluster.lineages.logOf(survivor).isBehind(cluster.lineages.logOf(copy)))
                 .toList();
     }
 
     private void eraseRivals(int shard) {
-        List<Holder> copies = orders.copiesOf(shard).toList();
+        List<Holder> copies = forceRequests.copiesOf(shard).toList();
         List<Holder> rivals = copies.stream().filter(copy -> !cluster.lineages.isOfTheLatest(copy)
                 && copies.stream().anyMatch(other -> cluster.lineages.areAtOdds(copy, other))).toList();
         for (Holder rival : rivals) {
@@ -202,7 +202,7 @@ final class Rescue {
     }
 
     private void tend(int shard) {
-        if (orders.isOpen(shard) || cluster.scheduler.nowNanos() < retryNanos.getOrDefault(shard, 0L)) return;
+        if (forceRequests.isOpen(shard) || cluster.scheduler.nowNanos() < retryNanos.getOrDefault(shard, 0L)) return;
         if (cluster.running().size() + cluster.stopped().size() < cluster.ids().size()) return;
         if (atOdds.remove(shard)) {
             eraseRivals(shard);
@@ -211,22 +211,22 @@ final class Rescue {
         }
         Holder survivor = hidden.remove(shard);
         if (survivor != null) {
-            // The runbook says to stop that copy's node, and to give the order on the survivor again.
-            orders.copiesOf(shard).forEach(declined::add);
+            // The runbook says to stop that copy's node, and to give the force request on the survivor again.
+            forceRequests.copiesOf(shard).forEach(declined::add);
             declined.remove(survivor);
             rivalsAheadOf(survivor).forEach(rival -> cluster.machine(rival.node()).kill());
             return;
         }
-        List<Holder> copies = new ArrayList<>(orders.copiesOf(shard).filter(copy -> !declined.contains(copy)).toList());
+        List<Holder> copies = new ArrayList<>(forceRequests.copiesOf(shard).filter(copy -> !declined.contains(copy)).toList());
         if (copies.stream().anyMatch(this::mayYetServe)) return;
         if (!archived.areFetched(shard, copies)) return;
         copies.removeIf(copy -> !cluster.lineages.logOf(copy).exists());
         if (!cluster.stopped().isEmpty()) copies.removeAll(outdated);
         Collections.shuffle(copies, random);
         if (copies.isEmpty()) findMoreCopies();
-        // A careless operator gives the order on every copy at once.
+        // A careless operator gives the force request on every copy at once.
         copies.stream().limit(random.nextInt(4) == 0 ? copies.size() : 1).forEach(copy -> {
-            if (!orders.give(copy, mapMayBeOld && random.nextBoolean())) declined.add(copy);
+            if (!forceRequests.give(copy, mapMayBeOld && random.nextBoolean())) declined.add(copy);
         });
     }
 
@@ -241,7 +241,7 @@ final class Rescue {
         List<Integer> lost = new ArrayList<>(cluster.stopped());
         Collections.shuffle(lost, random);
         lost.stream().limit(random.nextBoolean() ? 1 : lost.size()).forEach(id -> bringBack(id, false));
-        orders.shards().forEach(this::retryLater);
+        forceRequests.shards().forEach(this::retryLater);
     }
 
     private void retryLater(int shard) {

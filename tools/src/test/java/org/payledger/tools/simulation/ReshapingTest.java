@@ -56,7 +56,7 @@ final class ReshapingTest {
 
     /** The node closes the replica first, and then finds nobody to compare it with. */
     @Test
-    void aReplicaThatCouldNotBeDeletedHoldsUpNoOrder() {
+    void aReplicaThatCouldNotBeDeletedHoldsUpNoForceRequest() {
         try (var script = new Script(1)) {
             Cluster cluster = script.cluster;
             script.change(0, map -> map.withShards(2));
@@ -120,7 +120,7 @@ final class ReshapingTest {
     }
 
     @Test
-    void aNewShardThatLostItsFoundersWhileItWaitedNeedsNoOrder() {
+    void aNewShardThatLostItsFoundersWhileItWaitedNeedsNoForceRequest() {
         try (var script = new Script(1)) {
             loseTheFoundersWhileTheyWait(script);
             script.runFor(30);
@@ -133,7 +133,7 @@ final class ReshapingTest {
     /** The founders that are left cannot tell whether the lost one and an earlier disk of the other have served. */
     @Test
     @KnownIssue(symptom = "its leaders.*not to be empty")
-    void aNewShardThatLostItsFoundersAsItStartedNeedsNoOrder() {
+    void aNewShardThatLostItsFoundersAsItStartedNeedsNoForceRequest() {
         try (var script = new Script(1)) {
             loseTheFoundersAsTheyStart(script);
             assertThat(script.cluster.leadersOf(1)).as("its leaders").isNotEmpty();
@@ -242,7 +242,7 @@ final class ReshapingTest {
     }
 
     @Test
-    void aFounderThatWasReplacedHoldsUpNoOrderForTheNewShard() {
+    void aFounderThatWasReplacedHoldsUpNoForceRequestForTheNewShard() {
         try (var script = new Script(1)) {
             script.addACell();
             script.awaitWell();
@@ -272,7 +272,7 @@ final class ReshapingTest {
         }
     }
 
-    /** Another shard's order may need its answer, while shard 0 waits for that order. */
+    /** Another shard's force request may need its answer, while shard 0 waits for that force request. */
     @Test
     void aNewShardsFoundersReopenTheirLogsWithoutShardZero() {
         try (var script = new Script(1)) {

@@ -16,7 +16,7 @@ import org.payledger.testkit.KnownIssue;
 import org.payledger.tools.chaos.history.Operation.OpenAccount;
 import org.payledger.tools.chaos.history.Operation.Transfer;
 
-/** Against the runbook, nodes that an order took for gone are started with their data. */
+/** Against the runbook, nodes that a force request took for gone are started with their data. */
 final class ReturningNodesTest {
     private final Script script = new Script(1);
     private final Cluster cluster = script.cluster;
@@ -40,7 +40,7 @@ final class ReturningNodesTest {
         assertKept(acknowledged);
     }
 
-    /** They cannot tell this from a loss of power with no order after it, in which they must serve. */
+    /** They cannot tell this from a loss of power with no force request after it, in which they must serve. */
     @Test
     void returningNodesServeWhileTheSurvivorIsOutOfReachAndTheirDepositsPayOnceWhenSentAgain() {
         forceAReplacedNode();
@@ -176,8 +176,8 @@ final class ReturningNodesTest {
     void neitherSuchASurvivorNorThePresentOneIsForcedWhileTheOtherRuns() {
         losePowerBesideAnEarlierSurvivor();
         for (int node : List.of(0, 2)) {
-            script.orderWithMap(node, 0);
-            script.assertDeclined(node, 0, "Stop whichever nodes the latest order took for gone");
+            script.requestForceWithMap(node, 0);
+            script.assertDeclined(node, 0, "Stop whichever nodes the latest force request took for gone");
         }
         script.kill(0);
         script.forceWithMap(2, 0);
@@ -186,7 +186,7 @@ final class ReturningNodesTest {
 
     @ParameterizedTest
     @CsvSource({"0, false", "-1, false", "-1, true"})
-    void aNodeThatHoldsNothingButSuchASurvivorsLineageHoldsUpNoOrderAndUndoesNone(int clockDays, boolean missesIt) {
+    void aNodeThatHoldsNothingButSuchASurvivorsLineageHoldsUpNoForceRequestAndUndoesNone(int clockDays, boolean missesIt) {
         forceOneNodeTwiceAndThenAnother();
         script.callers.await(deposit("order"));
         cluster.simulation.network().cut(1, 2);
@@ -208,11 +208,11 @@ final class ReturningNodesTest {
     }
 
     @Test
-    void aNodeThatHoldsNothingHoldsUpNoSurvivorsOrderThoughItsLineageLooksLater() {
+    void aNodeThatHoldsNothingHoldsUpNoSurvivorsForceRequestThoughItsLineageLooksLater() {
         script.kill(2);
         cluster.machine(2).shiftClock(Duration.ofMinutes(-5));
         cluster.simulation.network().cut(0, 2);
-        aNodeThatHoldsNothingButSuchASurvivorsLineageHoldsUpNoOrderAndUndoesNone(0, false);
+        aNodeThatHoldsNothingButSuchASurvivorsLineageHoldsUpNoForceRequestAndUndoesNone(0, false);
     }
 
     private void emptyTheEarlierSurvivor() {

@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.payledger.server.shipping.ArchiveTerms;
 import org.payledger.server.shipping.CopyRequest.Stage;
 
-/** Node 0 is forced and ships its log. It is given up for node 2, whose clock is behind, so that node 0's order looks the later. */
+/** Node 0 is forced and ships its log. It is given up for node 2, whose clock is behind, so that node 0's force request looks the later. */
 final class RivalInTheArchiveTest {
     private final ArchiveScript archive = new ArchiveScript(Plan.calm());
     private final Script script = archive.script;
@@ -40,7 +40,7 @@ final class RivalInTheArchiveTest {
         serveAndLosePower();
         archive.store.objects.keySet().removeIf(name -> !before.contains(name) && !name.contains("/log/"));
         assertThat(ask(2, false)).isEqualTo(Stage.DONE);
-        assertBalanceAfterAnOrder(2, 3);
+        assertBalanceAfterAForceRequest(2, 3);
     }
 
     @ParameterizedTest
@@ -53,7 +53,7 @@ final class RivalInTheArchiveTest {
         if (saysSo) assertThat(ask(2, true)).isEqualTo(Stage.DONE);
         else
             script.prefer(ArchiveTerms.Preference.REPLICA);
-        assertBalanceAfterAnOrder(2, balance);
+        assertBalanceAfterAForceRequest(2, balance);
     }
 
     @Test
@@ -63,12 +63,12 @@ final class RivalInTheArchiveTest {
         script.runFor(2);
         ask(1, false);
         script.start(2);
-        script.orderWithMap(1, 0);
-        script.assertDeclined(1, 0, "Stop whichever nodes the latest order took for gone");
+        script.requestForceWithMap(1, 0);
+        script.assertDeclined(1, 0, "Stop whichever nodes the latest force request took for gone");
 
         script.kill(1);
         script.prefer(ArchiveTerms.Preference.REPLICA);
-        assertBalanceAfterAnOrder(2, 3);
+        assertBalanceAfterAForceRequest(2, 3);
         script.start(0, 1);
         script.awaitWell();
         assertThat(archive.balanceAfterADeposit()).isEqualTo(4);
@@ -98,8 +98,8 @@ final class RivalInTheArchiveTest {
         return archive.ask(node, 0).stage();
     }
 
-    private void assertBalanceAfterAnOrder(int node, long balance) {
+    private void assertBalanceAfterAForceRequest(int node, long balance) {
         script.forceWithMap(node, 0);
-        assertThat(script.balance("ann")).as("the balance after the next order").isEqualTo(balance);
+        assertThat(script.balance("ann")).as("the balance after the next force request").isEqualTo(balance);
     }
 }

@@ -268,7 +268,7 @@ final class RolledBackDisksTest extends ArchivedShard {
     }
 
     @Test
-    void aCopyFromTheArchiveServesOnlyByAnOrder() throws IOException {
+    void aCopyFromTheArchiveServesOnlyByAForceRequest() throws IOException {
         putTheOthersBackAfterADeposit();
         cluster.machine(2).losePower();
         script.start(2);

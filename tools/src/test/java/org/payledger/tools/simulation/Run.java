@@ -20,7 +20,7 @@ final class Run {
     /**
      * @param trace a hash of all that happened
      */
-    record Result(long trace, Set<Rare> reached, Map<Fate, Integer> orders, int attempts, Duration simulated) {}
+    record Result(long trace, Set<Rare> reached, Map<Fate, Integer> forceRequests, int attempts, Duration simulated) {}
 
     private final Cluster cluster;
     private final Traffic traffic;
@@ -104,7 +104,7 @@ final class Run {
     private Result result(History history) {
         Rare.sumUpLosses(cluster.diary.reached);
         Scheduler scheduler = cluster.scheduler;
-        return new Result(scheduler.trace(), cluster.diary.reached, cluster.diary.orders, history.exchanges().size(),
+        return new Result(scheduler.trace(), cluster.diary.reached, cluster.diary.forceRequests, history.exchanges().size(),
                 Duration.ofNanos(scheduler.nowNanos()));
     }
 

@@ -11,7 +11,7 @@ import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.payledger.consensus.ForceOrder;
+import org.payledger.consensus.ForceRequest;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.shipping.ArchiveTerms;
@@ -25,7 +25,7 @@ final class Script implements AutoCloseable {
     final Callers callers;
     /** What the operator's commands would have recorded. */
     ClusterMap recorded;
-    /** What the operator says of the archive with each order, or null to name the one that was last recorded. */
+    /** What the operator says of the archive with each force request, or null to name the one that was last recorded. */
     @Nullable
     ArchiveTerms terms;
     private final Diary diary;
@@ -93,27 +93,27 @@ final class Script implements AutoCloseable {
         Arrays.stream(ids).forEach(id -> cluster.machine(id).kill());
     }
 
-    /** Forces shards on a node, counting every stopped node as gone. The order's map tells the node nothing new. */
+    /** Forces shards on a node, counting every stopped node as gone. The force request's map tells the node nothing new. */
     void force(int id, int... shards) {
-        order(id, shards);
+        requestForce(id, shards);
         Arrays.stream(shards).forEach(shard -> assertObeyed(id, shard));
     }
 
     /** The same, with the map that was last recorded. */
     void forceWithMap(int id, int... shards) {
-        orderWithMap(id, shards);
+        requestForceWithMap(id, shards);
         Arrays.stream(shards).forEach(shard -> assertObeyed(id, shard));
     }
 
-    /** Like {@link #force}, but it does not wait for what comes of the order. */
-    void order(int id, int... shards) {
+    /** Like {@link #force}, but it does not wait for what comes of the force request. */
+    void requestForce(int id, int... shards) {
         runFor(8);
-        Arrays.stream(shards).forEach(shard -> cluster.order(id, shard, stopped(), cluster.firstMapOf(id), terms()));
+        Arrays.stream(shards).forEach(shard -> cluster.requestForce(id, shard, stopped(), cluster.firstMapOf(id), terms()));
     }
 
-    void orderWithMap(int id, int... shards) {
+    void requestForceWithMap(int id, int... shards) {
         runFor(8);
-        Arrays.stream(shards).forEach(shard -> cluster.order(id, shard, stopped(), recorded, terms()));
+        Arrays.stream(shards).forEach(shard -> cluster.requestForce(id, shard, stopped(), recorded, terms()));
     }
 
     ArchiveTerms terms() {
@@ -128,7 +128,7 @@ final class Script implements AutoCloseable {
     void assertDeclined(int id, int shard, String why) {
         runFor(15);
         assertThat(cluster.leadersOf(shard)).doesNotContain(id);
-        assertThat(problem(id, shard)).contains(ForceOrder.DECLINED, why);
+        assertThat(problem(id, shard)).contains(ForceRequest.DECLINED, why);
     }
 
     String problem(int id, int shard) {
@@ -154,7 +154,7 @@ final class Script implements AutoCloseable {
 
     void assertObeyed(int id, int shard) {
         assertThat(cluster.await(() -> cluster.leadersOf(shard).contains(id), Duration.ofSeconds(15)))
-                .as("the order is obeyed: %s", cluster).isTrue();
+                .as("the force request is obeyed: %s", cluster).isTrue();
     }
 
     /** An id whose slot passes a test. */

@@ -33,7 +33,7 @@ final class Seeds {
     private static final int SEEDS_PER_COLLECTION = 16;
 
     private final Map<Rare, Integer> reached = new EnumMap<>(Rare.class);
-    private final Map<Fate, Integer> orders = new EnumMap<>(Fate.class);
+    private final Map<Fate, Integer> forceRequests = new EnumMap<>(Fate.class);
     private final NavigableMap<Long, String> failures = new TreeMap<>();
     private final Consumer<String> out;
     private long passed;
@@ -95,7 +95,7 @@ final class Seeds {
         if (passed % SEEDS_PER_COLLECTION == 0) System.gc();
         attempts += result.attempts();
         simulated = simulated.plus(result.simulated());
-        result.orders().forEach((fate, count) -> orders.merge(fate, count, Integer::sum));
+        result.forceRequests().forEach((fate, count) -> forceRequests.merge(fate, count, Integer::sum));
         result.reached().forEach(state -> reached.merge(state, 1, Integer::sum));
     }
 
@@ -118,6 +118,6 @@ final class Seeds {
         return passed + " seeds passed and " + failures() + " failed. Those that passed had " + attempts
                 + " attempts in "
                 + simulated.toSeconds() + " simulated seconds, and reached " + reached
-                + (orders.isEmpty() ? "" : ". Orders after a loss: " + orders);
+                + (forceRequests.isEmpty() ? "" : ". Force requests after a loss: " + forceRequests);
     }
 }

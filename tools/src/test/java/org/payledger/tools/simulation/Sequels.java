@@ -61,7 +61,7 @@ record Sequels(BareShards ledger, Callers callers, RandomGenerator random) {
         ledger.diary().reached.add(Rare.HOARD);
     }
 
-    /** Some requests are tried once, and then not until their window has passed. Another body shows that each key was claimed. */
+    /** Some requests are tried once, and then not until their window has passed. Another body shows that each key was reserved. */
     void abandon(long millis, Duration window) {
         for (int number = 0; number < 4; number++) {
             Pay pay = pay("abandoned " + number, 5);

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.payledger.consensus.Consensus;
-import org.payledger.consensus.ForceOrder;
+import org.payledger.consensus.ForceRequest;
 import org.payledger.consensus.ReplicaStatus.Phase;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.server.archive.ClusterArchive;
@@ -242,7 +242,7 @@ final class ShippingTest {
     }
 
     @Test
-    void anOrderThatIsSetAsideWithAnOverruledReplicaIsAnswered() throws IOException {
+    void aForceRequestThatIsSetAsideWithAnOverruledReplicaIsAnswered() throws IOException {
         try (var archive = new ArchiveScript(Plan.calm())) {
             archive.script.kill(1, 2);
             archive.script.force(0, 0);
@@ -256,14 +256,14 @@ final class ShippingTest {
                     () -> archive.cluster.status(2, 0).orElseThrow().phase() == Phase.CATCHING_UP,
                     Duration.ofSeconds(10))).isTrue();
 
-            archive.cluster.order(2, 0, List.of(0, 1));
+            archive.cluster.requestForce(2, 0, List.of(0, 1));
             archive.script.runFor(2);
-            assertThat(Consensus.answerToOrder(directory.consensus(), 0)).contains(ForceOrder.VOID);
+            assertThat(Consensus.answerToForceRequest(directory.consensus(), 0)).contains(ForceRequest.VOID);
         }
     }
 
     @Test
-    void anOrderMustNameAFirstArchiveThatBothItsMapAndItsSurvivorMissed() throws IOException {
+    void aForceRequestMustNameAFirstArchiveThatBothItsMapAndItsSurvivorMissed() throws IOException {
         try (var script = new Script(1)) {
             script.callers.await(new Operation.OpenAccount("ann", "customer", "USD", 0, 0));
             script.runFor(2);
@@ -274,7 +274,7 @@ final class ShippingTest {
             script.kill(0, 1);
             script.start(2);
             script.terms = new ArchiveTerms(null, null);
-            script.order(2, 0);
+            script.requestForce(2, 0);
             script.assertDeclined(2, 0, "`--archive LOCATION`");
 
             script.terms = new ArchiveTerms(Bucket.SETTINGS.location(), null);
@@ -283,7 +283,7 @@ final class ShippingTest {
             script.runFor(20);
             assertThat(request.outcome()).map(CopyRequest.Answer::stage).contains(CopyRequest.Stage.DONE);
             script.force(2, 0);
-            assertThat(script.balance("ann")).as("the balance after the order").isEqualTo(1);
+            assertThat(script.balance("ann")).as("the balance after the force request").isEqualTo(1);
         }
     }
 

@@ -63,7 +63,7 @@ final class Shop {
                 ledger.scheduler(), this::serve);
     }
 
-    void takeOrder() {
+    void takeForceRequest() {
         Population people = ledger.people();
         String customer = random.nextBoolean()
                 ? "shopper" + random.nextInt(people.shoppers())
@@ -96,7 +96,7 @@ final class Shop {
                 case Outcome.Unknown<String> unknown when unknown.lastProblem().code()
                         .equals("idempotency_key_reused") ->
                     callers.send(new ReadKey(keys.getLast()), found -> {
-                        // After a loss, the key may stay claimed for a request that nobody sends again.
+                        // After a loss, the key may stay reserved for a request that nobody sends again.
                         if (found.code().equals("payment_not_found") && !ledger.hasLostWrites()) again.run();
                         else
                             end.accept(found.succeeded() ? found.as(Created.class).id() : null);

@@ -45,7 +45,7 @@ interface SimulatedLedger {
     /** Whether an operator has given up acknowledged writes, which no caller will send again. */
     boolean hasLostWrites();
 
-    /** Whether a quorum has been ordered forced, or the ledger restored. */
+    /** Whether a quorum has been asked to be forced, or the ledger restored. */
     default boolean wasRecovered() {
         return false;
     }

@@ -18,7 +18,7 @@ import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.shard.state.RowKeys;
@@ -120,7 +120,7 @@ final class SoleFuzzTest {
             cluster.machine(third).kill();
             cluster.lostWrites = true;
             cluster.scheduler.runFor(Duration.ofSeconds(10));
-            cluster.order(leader, 0, List.of(copy, third));
+            cluster.requestForce(leader, 0, List.of(copy, third));
             cluster.scheduler.runFor(Duration.ofSeconds(4));
         }
 
@@ -158,7 +158,7 @@ final class SoleFuzzTest {
         private static Function<Gateway, CompletableFuture<Outcome<Recorded>>> payment(String key, String from,
                 String to,
                 long amount) {
-            return gateway -> gateway.submit(key, new Order.Transfer(from, to, amount, "USD", Metadata.NONE));
+            return gateway -> gateway.submit(key, new Operation.Transfer(from, to, amount, "USD", Metadata.NONE));
         }
     }
 }

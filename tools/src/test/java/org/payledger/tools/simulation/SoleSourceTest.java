@@ -17,13 +17,13 @@ import org.payledger.ledger.model.AccountStatus;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.PayoutTerms;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.protocol.Home;
 import org.payledger.ledger.shard.accounts.AccountRow;
-import org.payledger.ledger.shard.keys.ClaimRow;
+import org.payledger.ledger.shard.keys.ReservationRow;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.Table;
 
@@ -194,20 +194,20 @@ final class SoleSourceTest extends DivergenceScript {
     }
 
     @Test
-    void replicasThatAreAllCopiesOfOnePayNoKeyAgainWhoseClaimIsLost() {
+    void replicasThatAreAllCopiesOfOnePayNoKeyAgainWhoseReservationIsLost() {
         call(payment("once", "bob", 1));
-        alter(leader, store -> claimsIn(store).forEach(key -> store.delete(Table.CLAIMS, key)));
+        alter(leader, store -> reservationsIn(store).forEach(key -> store.delete(Table.CLAIMS, key)));
         copyToBothFollowers();
         assertRefusesOnlyTheKey();
     }
 
     @Test
-    void aForcedSurvivorPaysNoKeyAgainWhoseClaimIsUnderAnotherKey() {
+    void aForcedSurvivorPaysNoKeyAgainWhoseReservationIsUnderAnotherKey() {
         call(payment("once", "bob", 1));
         alter(leader, store -> {
             byte[] key = RowKeys.key(KeyHash.of(Hashes.sha256(), "once"));
             byte[] row = requireNonNull(store.get(Table.CLAIMS, key));
-            store.put(Table.CLAIMS, key, ClaimRow.CODEC.encode(ClaimRow.VOID));
+            store.put(Table.CLAIMS, key, ReservationRow.CODEC.encode(ReservationRow.VOID));
             key[3] ^= 1;
             store.put(Table.CLAIMS, key, row);
         });
@@ -217,11 +217,11 @@ final class SoleSourceTest extends DivergenceScript {
 
     /** A refusal is in no journal. */
     @Test
-    void aSoleSourceDoesNotPayARefusedKeyWhoseClaimIsLost() {
+    void aSoleSourceDoesNotPayARefusedKeyWhoseReservationIsLost() {
         assertThat(call(payment("once", "bob", 501))).isInstanceOf(Outcome.Refused.class);
         call(payment("other", "bob", 1));
         alter(leader, store -> store.put(Table.CLAIMS, RowKeys.key(KeyHash.of(Hashes.sha256(), "once")),
-                ClaimRow.CODEC.encode(ClaimRow.VOID)));
+                ReservationRow.CODEC.encode(ReservationRow.VOID)));
         force();
         assertRefusesOnlyTheKey();
     }
@@ -241,7 +241,7 @@ final class SoleSourceTest extends DivergenceScript {
 
     @Test
     void aSoleSourceSpendsNothingOfAnAccountWhoseBlockIsLost() {
-        call(gateway -> gateway.submit("block", new Order.Update("bob", AccountStatus.DEBITS_BLOCKED, Metadata.NONE)));
+        call(gateway -> gateway.submit("block", new Operation.Update("bob", AccountStatus.DEBITS_BLOCKED, Metadata.NONE)));
         alterBob(row -> withHome(row, home -> home.with(AccountStatus.ACTIVE)));
         assertBobCannotSpend(1);
     }
@@ -311,7 +311,7 @@ final class SoleSourceTest extends DivergenceScript {
 
     private static Function<Gateway, CompletableFuture<Outcome<Recorded>>> payment(String key, String from,
             long amount) {
-        return gateway -> gateway.submit(key, new Order.Transfer(from, "funding:USD", amount, "USD", Metadata.NONE));
+        return gateway -> gateway.submit(key, new Operation.Transfer(from, "funding:USD", amount, "USD", Metadata.NONE));
     }
 
     private void copyToBothFollowers() {
@@ -336,7 +336,7 @@ final class SoleSourceTest extends DivergenceScript {
         gone.forEach(id -> cluster.machine(id).kill());
         cluster.lostWrites = true;
         cluster.scheduler.runFor(Duration.ofSeconds(10));
-        cluster.order(leader, 0, gone);
+        cluster.requestForce(leader, 0, gone);
         cluster.demand("the mending", () -> host(leader).replica().status().forcedQuorums() > 0 && cluster.isMended());
     }
 }

@@ -27,13 +27,13 @@ import org.payledger.tools.chaos.history.Exchange;
 import org.payledger.tools.chaos.history.Operation;
 
 /**
- * The one wait without end that the manual lists. Shards were ordered together, one obeyed, and another got its lost nodes back
+ * The one wait without end that the manual lists. Shards were given force requests together, one obeyed, and another got its lost nodes back
  * instead. The forced shard then refuses until a restore, so the books cannot be read through the API. The answers are
  * judged, and the journals in the leaders' stores.
  */
 record Stranding(Cluster cluster, Traffic traffic) {
     /**
-     * Whether every shard has a leader, only forced ones are unmended, and the ledger lists as stranded some of those whose orders
+     * Whether every shard has a leader, only forced ones are unmended, and the ledger lists as stranded some of those whose force requests
      * have parted in that way, and nothing else.
      */
     boolean isListed() {

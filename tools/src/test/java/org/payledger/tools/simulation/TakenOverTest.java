@@ -9,12 +9,12 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.payledger.server.archive.Claims;
+import org.payledger.server.archive.ArchiveFences;
 import org.payledger.server.archive.TakeOver;
 import org.payledger.server.objects.Location;
 import org.payledger.server.shipping.Waiver;
 
-/** A cluster that a restore has claimed serves no more. */
+/** A cluster that a restore has fenced serves no more. */
 final class TakenOverTest extends ArchivedShard {
     @Test
     void aClusterThatWasTakenOverDuringAnOutageStopsOnceItReachesTheArchive() throws IOException {
@@ -22,7 +22,7 @@ final class TakenOverTest extends ArchivedShard {
         var takeOver = TakeOver.from(
                 List.of(new TakeOver.Place(new Location(Bucket.SETTINGS.location()), stored.cluster())),
                 _ -> archive.store);
-        takeOver.claim("new", null, new TakeOver.Source(stored.cluster(), 0), () -> script.runFor(6));
+        takeOver.raiseFence("new", null, new TakeOver.Source(stored.cluster(), 0), () -> script.runFor(6));
 
         archive.bucket.failing.clear();
         script.runFor(5);
@@ -34,7 +34,7 @@ final class TakenOverTest extends ArchivedShard {
     }
 
     @Test
-    void disksFromBeforeAMoveThatLeftNoNoteFindTheClaimToo() throws IOException {
+    void disksFromBeforeAMoveThatLeftNoNoteFindTheFenceToo() throws IOException {
         var moved = new SimulatedStore(() -> 0);
         archive.bucket.apart.put(MOVED, _ -> moved);
         cluster.ids().forEach(id -> archive.bucket.failing.put(id, 1.0));
@@ -51,15 +51,15 @@ final class TakenOverTest extends ArchivedShard {
 
         TakeOver.from(List.of(new TakeOver.Place(new Location(MOVED), stored.cluster())),
                 location -> location.text().equals(MOVED) ? moved : archive.store)
-                .claim("new", null, new TakeOver.Source(stored.cluster(), 0), () -> script.runFor(6));
+                .raiseFence("new", null, new TakeOver.Source(stored.cluster(), 0), () -> script.runFor(6));
         script.start(0, 1, 2);
 
         assertNeverLed();
     }
 
     @Test
-    void aQuickRestartDoesNotUndoAClaimThatHasBeenRead() throws IOException {
-        Claims.make(stored, Claims.ofTakeOver("new"));
+    void aQuickRestartDoesNotUndoAFenceThatHasBeenRead() throws IOException {
+        ArchiveFences.make(stored, ArchiveFences.ofTakeOver("new"));
         script.runFor(6);
         cluster.ids().forEach(id -> archive.bucket.failing.put(id, 1.0));
 
@@ -70,8 +70,8 @@ final class TakenOverTest extends ArchivedShard {
     }
 
     @Test
-    void aClaimThatHasBeenReadOutlastsTheUnmountingOfTheArchive() throws IOException {
-        Claims.make(stored, Claims.ofTakeOver("new"));
+    void aFenceThatHasBeenReadOutlastsTheUnmountingOfTheArchive() throws IOException {
+        ArchiveFences.make(stored, ArchiveFences.ofTakeOver("new"));
         script.runFor(6);
 
         archive.store.objects.clear();
@@ -84,13 +84,13 @@ final class TakenOverTest extends ArchivedShard {
     }
 
     @Test
-    void aVoterThatHasReadAClaimElectsNoReturningNodeThatHasNot() throws IOException {
+    void aVoterThatHasReadAFenceElectsNoReturningNodeThatHasNot() throws IOException {
         cluster.isolate(2);
         archive.deposit();
         List.of(0, 1).forEach(id -> cluster.machine(id).losePower());
         cluster.simulation.network().reset(2);
         cluster.simulation.network().heal();
-        Claims.make(stored, Claims.ofTakeOver("new"));
+        ArchiveFences.make(stored, ArchiveFences.ofTakeOver("new"));
         script.runFor(10);
         cluster.ids().forEach(id -> archive.bucket.failing.put(id, 1.0));
 
@@ -101,13 +101,13 @@ final class TakenOverTest extends ArchivedShard {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void replicasThatWereHaltedByFullDisksHeedAClaim(boolean restart) throws IOException {
+    void replicasThatWereHaltedByFullDisksHeedAFence(boolean restart) throws IOException {
         cluster.ids().forEach(id -> {
             cluster.invariants.excuse(id, Invariants.Excuse.DISK_ERRORS);
             cluster.machine(id).disk().setFull(true);
         });
         script.runFor(10);
-        Claims.make(stored, Claims.ofTakeOver("new"));
+        ArchiveFences.make(stored, ArchiveFences.ofTakeOver("new"));
         script.runFor(6);
 
         if (restart) script.kill(0, 1, 2);
@@ -118,10 +118,10 @@ final class TakenOverTest extends ArchivedShard {
     }
 
     @Test
-    void returningNodesDoNotElectOneThatCannotReadTheClaim() throws IOException {
+    void returningNodesDoNotElectOneThatCannotReadTheFence() throws IOException {
         archive.bucket.failing.put(0, 1.0);
         List.of(1, 2).forEach(id -> cluster.machine(id).losePower());
-        Claims.make(stored, Claims.ofTakeOver("new"));
+        ArchiveFences.make(stored, ArchiveFences.ofTakeOver("new"));
         script.runFor(20);
 
         script.start(1, 2);
@@ -131,13 +131,13 @@ final class TakenOverTest extends ArchivedShard {
 
     /** The simulated store takes no time, so here it fails for as long as a slow one would keep its answer back. */
     @Test
-    void returningNodesThatAreSlowToReadTheClaimElectNobody() throws IOException {
+    void returningNodesThatAreSlowToReadTheFenceElectNobody() throws IOException {
         cluster.ids().forEach(id -> archive.bucket.failing.put(id, 1.0));
         script.runFor(1);
         cluster.machine(2).losePower();
         script.runFor(20);
         cluster.machine(1).losePower();
-        Claims.make(stored, Claims.ofTakeOver("new"));
+        ArchiveFences.make(stored, ArchiveFences.ofTakeOver("new"));
         script.runFor(20);
 
         cluster.scheduler.after(Duration.ofSeconds(10), () -> archive.bucket.failing.keySet().retainAll(List.of(0)));
@@ -146,9 +146,9 @@ final class TakenOverTest extends ArchivedShard {
         assertNeverLed();
     }
 
-    /** A takeover can claim the archive and end while such an answer is on its way. */
+    /** A takeover can fence the archive and end while such an answer is on its way. */
     @Test
-    void aListingOfTheClaimsThatComesLaterThanATakeoverWaitsElectsNobody() throws IOException {
+    void aListingOfTheFencesThatComesLaterThanATakeoverWaitsElectsNobody() throws IOException {
         cluster.ids().forEach(id -> cluster.machine(id).losePower());
         var delay = new AtomicReference<>(Duration.ofSeconds(7));
         archive.bucket.apart.put(Bucket.SETTINGS.location(), node -> archive.store.failing(() -> {
@@ -165,10 +165,10 @@ final class TakenOverTest extends ArchivedShard {
     }
 
     @Test
-    void nodesThatWereCutOffDoNotElectOneThatCannotReadTheClaim() throws IOException {
+    void nodesThatWereCutOffDoNotElectOneThatCannotReadTheFence() throws IOException {
         cluster.ids().forEach(id -> archive.bucket.failing.put(id, 1.0));
         cluster.ids().forEach(cluster::isolate);
-        Claims.make(stored, Claims.ofTakeOver("new"));
+        ArchiveFences.make(stored, ArchiveFences.ofTakeOver("new"));
         script.runFor(20);
 
         archive.bucket.failing.keySet().retainAll(List.of(0));
@@ -178,23 +178,23 @@ final class TakenOverTest extends ArchivedShard {
     }
 
     @Test
-    void followersThatReadAClaimStopALeaderThatCannotUntilItIsWithdrawn() throws IOException {
+    void followersThatReadAFenceStopALeaderThatCannotUntilItIsWithdrawn() throws IOException {
         archive.bucket.failing.put(cluster.leadersOf(0).getFirst(), 1.0);
 
-        Claims.make(stored, Claims.ofTakeOver("new"));
+        ArchiveFences.make(stored, ArchiveFences.ofTakeOver("new"));
         script.runFor(6);
 
         assertNeverLed();
         assertThat(problems()).contains("a restore has put the cluster new");
         archive.bucket.failing.clear();
-        Claims.withdraw(stored, Claims.ofTakeOver("new"));
+        ArchiveFences.withdraw(stored, ArchiveFences.ofTakeOver("new"));
         assertThat(archive.balanceAfterADeposit()).isEqualTo(2);
     }
 
     @Test
-    void nodesThatKeepCrashingReadAClaimBeforeTheyServe() throws IOException {
+    void nodesThatKeepCrashingReadAFenceBeforeTheyServe() throws IOException {
         script.kill(0, 1, 2);
-        Claims.make(stored, Claims.ofTakeOver("new"));
+        ArchiveFences.make(stored, ArchiveFences.ofTakeOver("new"));
 
         for (int start = 0; start < 5; start++) {
             script.start(0, 1, 2);

@@ -80,7 +80,7 @@ final class Traffic {
         List<Story> all = new ArrayList<>(new Races(callers, people, random).stories());
         tangles = new Tangles(callers, people, readers, random);
         all.addAll(tangles.stories());
-        all.add(new Story(16, new Shop(ledger, callers)::takeOrder));
+        all.add(new Story(16, new Shop(ledger, callers)::takeForceRequest));
         all.add(new Story(16, new StandardMix(callers, people, random)::nextPayment));
         all.add(new Story(8, new Processors(callers, people, recorder, random, null)::next));
         all.addAll(List.of(reading(() -> readers.snapshot(random)), reading(() -> readers.balances(random, 5)),

@@ -13,7 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.gateway.calls.Unavailable;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.testkit.KnownIssue;
 
 /** Node 2 is dead, and node 1's clock is wrong. */
@@ -67,7 +67,7 @@ final class TwoClocksTest extends LedgerTimeScript {
         var cluster = new Cluster(simulation, Plan.calm(), diary);
         cluster.machine(1).shiftClock(Duration.ofHours(1));
         openAccounts(started(cluster));
-        Order capture = captureOf(cluster, "hold", 60);
+        Operation capture = captureOf(cluster, "hold", 60);
         cluster.machine(2).kill();
         cluster.scheduler.runFor(Duration.ofSeconds(35));
         assertApplied(cluster, "capture", capture);
@@ -94,7 +94,7 @@ final class TwoClocksTest extends LedgerTimeScript {
     @Test
     void aSlowClockAddsNothingToAHoldsAgeInAFullStop() {
         Cluster cluster = withTwoClocksApartBy(Duration.ofDays(-8));
-        Order capture = captureOf(cluster, "hold", 3600);
+        Operation capture = captureOf(cluster, "hold", 3600);
         restart(cluster, 4, List.of(0, 1));
         cluster.start(2);
         cluster.demand("a cluster that is well", cluster::isWell);

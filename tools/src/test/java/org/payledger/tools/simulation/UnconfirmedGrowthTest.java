@@ -10,12 +10,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 
 /** A shard that is added has seen no stop, but must not follow a date that the others have yet to follow. */
 final class UnconfirmedGrowthTest extends LedgerTimeScript {
     private static final Duration LEAP = Duration.ofDays(3);
-    private static final Order TOP_UP = new Order.Transfer("funding:USD", "ann", 1, "USD", Metadata.NONE);
+    private static final Operation TOP_UP = new Operation.Transfer("funding:USD", "ann", 1, "USD", Metadata.NONE);
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -55,7 +55,7 @@ final class UnconfirmedGrowthTest extends LedgerTimeScript {
     }
 
     private static void addShard(Cluster cluster) {
-        cluster.demand("the order",
+        cluster.demand("the force request",
                 requireNonNull(cluster.up(cluster.leadersOf(0).getFirst())).change(map -> map.withShards(2))::isDone);
         cluster.demand("the move", () -> cluster.map().slots().shards() == 2 && cluster.map().areSlotsEven());
         cluster.scheduler.runFor(Duration.ofSeconds(5));

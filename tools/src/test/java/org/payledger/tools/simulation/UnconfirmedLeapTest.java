@@ -10,12 +10,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 
 /** Some nodes start with clocks that are days ahead, while others run on. */
 final class UnconfirmedLeapTest extends LedgerTimeScript {
     private static final Duration LEAP = Duration.ofDays(3);
-    private static final Order TOP_UP = new Order.Transfer("funding:USD", "shop", 1, "USD", Metadata.NONE);
+    private static final Operation TOP_UP = new Operation.Transfer("funding:USD", "shop", 1, "USD", Metadata.NONE);
 
     @ParameterizedTest
     @CsvSource({"0, 1, 5", "1, 2, 5", "2, 0, 660"})

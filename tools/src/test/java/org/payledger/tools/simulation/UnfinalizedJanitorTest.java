@@ -13,9 +13,9 @@ final class UnfinalizedJanitorTest {
         try (var script = new Script(1, Plan.beforeFinalizing())) {
             Cluster cluster = script.cluster;
             script.runFor(10);
-            int witness = cluster.leadersOf(0).getFirst();
-            List<Integer> others = cluster.ids().stream().filter(id -> id != witness).toList();
-            var paused = requireNonNull(cluster.machine(witness).process());
+            int freshnessMarker = cluster.leadersOf(0).getFirst();
+            List<Integer> others = cluster.ids().stream().filter(id -> id != freshnessMarker).toList();
+            var paused = requireNonNull(cluster.machine(freshnessMarker).process());
             paused.pause();
             others.forEach(script::kill);
             script.runFor(4);
@@ -24,8 +24,8 @@ final class UnfinalizedJanitorTest {
             script.runFor(2);
             paused.resume();
             script.runFor(5);
-            cluster.demand("its first leader", () -> cluster.leadersOf(0).equals(List.of(witness)));
-            var host = script.node(witness).hosts().iterator().next();
+            cluster.demand("its first leader", () -> cluster.leadersOf(0).equals(List.of(freshnessMarker)));
+            var host = script.node(freshnessMarker).hosts().iterator().next();
             script.runFor(5);
             long before = host.soundMicros();
             script.runFor(10);

@@ -12,13 +12,13 @@ import org.payledger.tools.chaos.history.Operation.OpenAccount;
 import org.payledger.tools.chaos.history.Operation.Transfer;
 import org.payledger.tools.chaos.history.Reply;
 
-/** Node 2 is ordered to force shard 0, which has moved to running nodes that were added while it was down. */
+/** Node 2 is asked to force shard 0, which has moved to running nodes that were added while it was down. */
 final class UnknownSurvivorTest {
     private static final Transfer PAYMENT = new Transfer("order", "customer", "funding:USD", 600, "USD");
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void theOrderIsDeclinedAndTheSurvivorThatHoldsMoreCanBeForced(boolean replaced) {
+    void theForceRequestIsDeclinedAndTheSurvivorThatHoldsMoreCanBeForced(boolean replaced) {
         try (var script = new Script(1)) {
             moveToNodeThree(script, replaced);
             Reply paid = pay(script);
@@ -32,7 +32,7 @@ final class UnknownSurvivorTest {
 
     /** No running node misses a leader or a neighbour here. */
     @Test
-    void theOrderIsDeclinedWhileOnlyNewNodesServe() {
+    void theForceRequestIsDeclinedWhileOnlyNewNodesServe() {
         try (var script = new Script(1)) {
             script.kill(2);
             script.addACell();
@@ -51,10 +51,10 @@ final class UnknownSurvivorTest {
         }
     }
 
-    /** But for the order's map, nothing that node 2 has or hears differs from a cluster that never had a node 3. */
+    /** But for the force request's map, nothing that node 2 has or hears differs from a cluster that never had a node 3. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void theOrderIsDeclinedWhileTheNewNodeIsCutOff(boolean withMap) {
+    void theForceRequestIsDeclinedWhileTheNewNodeIsCutOff(boolean withMap) {
         try (var script = new Script(1)) {
             moveToNodeThree(script, true);
             Reply paid = pay(script);
@@ -62,11 +62,11 @@ final class UnknownSurvivorTest {
             script.cluster.simulation.network().cut(2, 3);
             script.start(2);
             script.cluster.demand("node 2", () -> script.cluster.up(2) != null);
-            script.cluster.order(2, 0, List.of(0, 1), withMap ? script.recorded : null);
+            script.cluster.requestForce(2, 0, List.of(0, 1), withMap ? script.recorded : null);
             script.runFor(15);
             assertThat(script.cluster.leadersOf(0)).isEmpty();
             assertThat(script.node(2).report().replicas().getFirst().problem())
-                    .contains(withMap ? "the nodes [3] do not answer" : "give the order with --map");
+                    .contains(withMap ? "the nodes [3] do not answer" : "give the force request with --map");
 
             script.cluster.simulation.network().heal();
             script.forceWithMap(3, 0);
@@ -99,7 +99,7 @@ final class UnknownSurvivorTest {
     }
 
     @Test
-    void theLastCopiesOfTwoShardsServeOnANodeThatTheOrderTellsOfItsReplacement() {
+    void theLastCopiesOfTwoShardsServeOnANodeThatTheForceRequestTellsOfItsReplacement() {
         try (var script = new Script(1)) {
             script.change(0, map -> map.withShards(2));
             script.awaitWell();
@@ -129,7 +129,7 @@ final class UnknownSurvivorTest {
             script.awaitWell();
             script.kill(0, 1, 3, 4, 6);
             script.start(2);
-            script.orderWithMap(5, 1);
+            script.requestForceWithMap(5, 1);
             script.forceWithMap(2, 0);
             script.runFor(20);
             assertThat(script.node(5).map().holdersOf(0)).contains(2);
@@ -155,11 +155,11 @@ final class UnknownSurvivorTest {
         return paid;
     }
 
-    /** The order comes as soon as the node is up. */
+    /** The force request comes as soon as the node is up. */
     private static void assertNodeTwoDeclines(Script script) {
         script.start(2);
         script.cluster.demand("node 2", () -> script.cluster.up(2) != null);
-        script.cluster.order(2, 0, List.of(0, 1));
+        script.cluster.requestForce(2, 0, List.of(0, 1));
         script.runFor(15);
         assertThat(script.cluster.leadersOf(0)).doesNotContain(2);
     }

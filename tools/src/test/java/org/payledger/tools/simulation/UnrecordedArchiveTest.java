@@ -10,11 +10,11 @@ import org.junit.jupiter.api.Test;
 import org.payledger.server.shipping.ArchiveTerms;
 import org.payledger.testkit.KnownIssue;
 
-/** As {@link PartedClaimsTest}, but the nodes are lost before the cluster map has recorded the archive's identity. */
+/** As {@link PartedFencesTest}, but the nodes are lost before the cluster map has recorded the archive's identity. */
 final class UnrecordedArchiveTest {
     @Test
-    @KnownIssue(symptom = "the leaders of the claimed shard.*Expecting empty")
-    void theLostNodesWaitForAnArchiveThatHoldsAClaim() {
+    @KnownIssue(symptom = "the leaders of the fenced shard.*Expecting empty")
+    void theLostNodesWaitForAnArchiveThatHoldsAFence() {
         try (var archive = new ArchiveScript(Plan.calm(3, 3, 2))) {
             Script script = archive.script;
             Cluster cluster = archive.cluster;
@@ -25,7 +25,7 @@ final class UnrecordedArchiveTest {
             script.kill(0, 1);
             archive.bucket.failing.clear();
             script.terms = ArchiveTerms.WITHOUT;
-            script.orderWithMap(2, 0, 1);
+            script.requestForceWithMap(2, 0, 1);
             cluster.demand("one forced quorum", () -> unforced(cluster).size() == 1);
             script.kill(2);
             int other = unforced(cluster).getFirst();
@@ -35,7 +35,7 @@ final class UnrecordedArchiveTest {
             script.start(0, 1, 2);
             cluster.await(() -> !cluster.leadersOf(other).isEmpty(), Duration.ofSeconds(30));
 
-            assertThat(cluster.leadersOf(other)).as("the leaders of the claimed shard").isEmpty();
+            assertThat(cluster.leadersOf(other)).as("the leaders of the fenced shard").isEmpty();
         }
     }
 

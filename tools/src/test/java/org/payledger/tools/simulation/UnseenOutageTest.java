@@ -9,7 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 
 /** What becomes of a hold after an outage that only a cut-off replica saw. */
 final class UnseenOutageTest extends LedgerTimeScript {
@@ -73,7 +73,7 @@ final class UnseenOutageTest extends LedgerTimeScript {
         long expiry = placeHold(cluster);
         restartTwoWhileTheThirdIsCutOff(cluster);
         cluster.scheduler.runFor(Duration.ofNanos(expiry - cluster.scheduler.nowNanos()).plusMillis(500));
-        var debit = new Order.Transfer("ann", "shop", 10, "USD", Metadata.NONE);
+        var debit = new Operation.Transfer("ann", "shop", 10, "USD", Metadata.NONE);
         assertThatThrownBy(() -> call(cluster, gateway -> gateway.submit("debit", debit)))
                 .hasMessageContaining("the time is in doubt");
         cluster.scheduler.runFor(Duration.ofSeconds(10));
@@ -141,7 +141,7 @@ final class UnseenOutageTest extends LedgerTimeScript {
 
     /** Its date does not show that the outage came before the last entry. The others return with clocks that have jumped. */
     @Test
-    void aWitnessWhoseClockIsAheadAddsNoOutageToALaterElection() {
+    void aFreshnessMarkerWhoseClockIsAheadAddsNoOutageToALaterElection() {
         var cluster = new Cluster(simulation, Plan.calm(), diary);
         cluster.machine(2).shiftClock(Duration.ofHours(1));
         openAccounts(started(cluster));

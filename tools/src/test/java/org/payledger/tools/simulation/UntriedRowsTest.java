@@ -12,7 +12,7 @@ import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.shard.state.RowKeys;
@@ -95,7 +95,7 @@ final class UntriedRowsTest extends DivergenceScript {
         followers.forEach(id -> cluster.machine(id).kill());
         cluster.lostWrites = true;
         cluster.scheduler.runFor(Duration.ofSeconds(10));
-        cluster.order(leader, 0, followers);
+        cluster.requestForce(leader, 0, followers);
         cluster.demand("the forcing", () -> host(leader).replica().status().forcedQuorums() > 0);
         List<CompletableFuture<T>> calls = new ArrayList<>();
         while (!cluster.isMended() && calls.size() < 5_000) {
@@ -112,6 +112,6 @@ final class UntriedRowsTest extends DivergenceScript {
     }
 
     private static Function<Gateway, CompletableFuture<Outcome<Recorded>>> bobPays(String key, long amount) {
-        return gateway -> gateway.submit(key, new Order.Transfer("bob", "ann", amount, "USD", Metadata.NONE));
+        return gateway -> gateway.submit(key, new Operation.Transfer("bob", "ann", amount, "USD", Metadata.NONE));
     }
 }

@@ -13,13 +13,13 @@ import org.payledger.server.archive.TakeOver;
 import org.payledger.server.objects.Location;
 import org.payledger.tools.chaos.history.Operation.Transfer;
 
-/** Old nodes that come back at about the time of a claim either pay nothing, or have the claimant declined. */
+/** Old nodes that come back at about the time of a fence either pay nothing, or have the fence's writer declined. */
 final class WakingNodesTest extends ArchivedShard {
     private static final int WATCH_MILLIS = 6000;
 
     private int paid;
 
-    /** From the first watch of a takeover, which claims after 6 s and ends after 12 s. */
+    /** From the first watch of a takeover, which fences after 6 s and ends after 12 s. */
     static IntStream moments() {
         return IntStream.concat(IntStream.iterate(4600, at -> at <= 6000, at -> at + 200),
                 IntStream.of(3000, 9000, 14000));
@@ -79,7 +79,7 @@ final class WakingNodesTest extends ArchivedShard {
         script.runFor(10);
         archive.ask(survivor, 0);
 
-        cluster.order(survivor, 0, List.of(leader, (leader + 2) % 3), script.recorded, script.terms());
+        cluster.requestForce(survivor, 0, List.of(leader, (leader + 2) % 3), script.recorded, script.terms());
 
         assertThat(cluster.await(() -> cluster.leadersOf(0).contains(survivor), Duration.ofSeconds(30)))
                 .as("the survivor leads").isFalse();
@@ -87,7 +87,7 @@ final class WakingNodesTest extends ArchivedShard {
     }
 
     @Test
-    void aLeaderThatWakesWithItsFollowersAfterATakeoverPaysNothingBeforeItHasReadTheClaim() throws IOException {
+    void aLeaderThatWakesWithItsFollowersAfterATakeoverPaysNothingBeforeItHasReadTheFence() throws IOException {
         cluster.running().forEach(node -> node.process.pause());
         assertThat(takesOver()).isTrue();
         cluster.ids().forEach(id -> archive.bucket.failing.put(id, 1.0));
@@ -99,7 +99,7 @@ final class WakingNodesTest extends ArchivedShard {
         assertThat(paid).isZero();
     }
 
-    /** It has stepped down by then. One that wakes as a leader uploads the end of its log, which has any claimant declined. */
+    /** It has stepped down by then. One that wakes as a leader uploads the end of its log, which has any fence's writer declined. */
     private void pauseTheLeaderLast() {
         int leader = cluster.leadersOf(0).getFirst();
         cluster.running().stream().filter(node -> node.id != leader).forEach(node -> node.process.pause());
@@ -110,7 +110,7 @@ final class WakingNodesTest extends ArchivedShard {
 
     private void cutAllOff() {
         cluster.ids().forEach(cluster::isolate);
-        // This puts the claim late in a round of the nodes' work for the archive.
+        // This puts the fence late in a round of the nodes' work for the archive.
         cluster.await(() -> false, Duration.ofMillis(20_700));
     }
 
@@ -131,7 +131,7 @@ final class WakingNodesTest extends ArchivedShard {
         try {
             TakeOver.from(List.of(new TakeOver.Place(new Location(Bucket.SETTINGS.location()), stored.cluster())),
                     _ -> archive.store)
-                    .claim("new", null, new TakeOver.Source(stored.cluster(), 0),
+                    .raiseFence("new", null, new TakeOver.Source(stored.cluster(), 0),
                             () -> script.runFor(WATCH_MILLIS / 1000));
             return true;
         } catch (TakeOver.Declined _) {

@@ -7,7 +7,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
-/** Clocks that stay wrong across losses, orders and mendings, until they are put right. */
+/** Clocks that stay wrong across losses, force requests and mendings, until they are put right. */
 final class WrongClocks {
     private static final List<Duration> JUMPS = List.of(Duration.ofMillis(1500), Duration.ofSeconds(8),
             Duration.ofMinutes(1), Duration.ofDays(2), Duration.ofDays(365));

@@ -155,11 +155,11 @@ final class Outcomes {
             findings.expect(ONE_RESULT, !attempt.window().before(decided),
                     () -> "rejected before the accepted body was sent: " + attempt);
         }
-        long claimed = answered.stream().mapToLong(Exchange::answered).min().orElseThrow();
+        long reserved = answered.stream().mapToLong(Exchange::answered).min().orElseThrow();
         for (Exchange attempt : accepted) {
             findings.expect(ONE_RESULT,
                     attempt.reply().replayed() || !attempt.reply().succeeded()
-                            || !rules.mustLapse(claimed, attempt.sent()),
+                            || !rules.mustLapse(reserved, attempt.sent()),
                     () -> "first executed after its window: " + answered);
             findings.expect(ONE_RESULT, attempt.reply().replayed() || !decided.before(attempt.window()),
                     () -> "a repeat was not marked as a replay: " + accepted);

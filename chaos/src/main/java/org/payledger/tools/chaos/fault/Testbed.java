@@ -239,7 +239,7 @@ public final class Testbed implements AutoCloseable {
         return new Directory(directory.resolve("node-" + node).resolve("data"));
     }
 
-    public Directory witness(int node) throws IOException {
+    public Directory freshnessMarker(int node) throws IOException {
         return new Directory(cluster.witnessDirectory(node));
     }
 

@@ -31,7 +31,7 @@ record ArchiveScripts(Stage stage, Testbed bed) {
         }
     }
 
-    /** The order goes to a node that missed a forced quorum. Without an archive it is {@linkplain OrderScripts#outdatedCopy declined}. */
+    /** The force request goes to a node that missed a forced quorum. Without an archive it is {@linkplain ForceRequestScripts#outdatedCopy declined}. */
     void outdatedCopy() throws IOException, InterruptedException, TimeoutException {
         List<Integer> holders = holdersOf(1);
         int survivor = holders.getFirst();
@@ -39,7 +39,7 @@ record ArchiveScripts(Stage stage, Testbed bed) {
         stage.kill(List.of(outdated));
         stage.pay(List.of(survivor));
         stage.destroy(List.of(holders.get(1)));
-        new OrderScripts(stage, bed).force(List.of(survivor), List.of(1));
+        new ForceRequestScripts(stage, bed).force(List.of(survivor), List.of(1));
         stage.pay(List.of(survivor));
         stage.awaitArchived();
         stage.destroy(List.of(survivor));
@@ -53,7 +53,7 @@ record ArchiveScripts(Stage stage, Testbed bed) {
         int before = stage.commands().printed().length();
         // With a new disk and no shard 0, a node knows no API key, and so gives no status to wait for.
         stage.await("node " + node + " to listen", () -> stage.listens(node));
-        int exitCode = stage.commands().exitCode(new OrderScripts(stage, bed).startOrder(node, List.of(shard)));
+        int exitCode = stage.commands().exitCode(new ForceRequestScripts(stage, bed).startForceRequest(node, List.of(shard)));
         stage.await("the forced shard to serve", () -> !stage.status(node).isMissingNode() && stage.acceptsRoot(node));
         stage.noteForced(List.of(shard));
         stage.findings().expect(ARCHIVE,

@@ -47,11 +47,11 @@ record CopyScripts(Stage stage, Testbed bed) {
         }
     }
 
-    /** An old copy is started on the original's machine, with its address and its witness. It must spoil neither. */
+    /** An old copy is started on the original's machine, with its address and its freshness marker. It must spoil neither. */
     void startedTwice() throws IOException, InterruptedException, TimeoutException {
         try (LocalCluster copy = oldCopy()) {
-            String witness = bed.witness(0).path().toAbsolutePath().toString();
-            copy.directory(0).editConfig(json -> json.withObjectProperty("tuning").put("witness_directory", witness));
+            String freshnessMarker = bed.freshnessMarker(0).path().toAbsolutePath().toString();
+            copy.directory(0).editConfig(json -> json.withObjectProperty("tuning").put("witness_directory", freshnessMarker));
             stage.step("start the copy");
             Process second = copy.start(0);
             stage.await("the copy to end", () -> !second.isAlive());
@@ -63,7 +63,7 @@ record CopyScripts(Stage stage, Testbed bed) {
 
     /**
      * A copy stands in for node 1, and acknowledges payments while node 0 is cut off. Then the original returns with its own
-     * witness, while node 2 is down. It is as old as any restored disk.
+     * freshness marker, while node 2 is down. It is as old as any restored disk.
      */
     void thenOriginal() throws IOException, InterruptedException, TimeoutException {
         stage.kill(List.of(1));

@@ -19,10 +19,10 @@ record DiskScripts(Stage stage, Testbed bed) {
     private static final int PAYERS = 40;
 
     /**
-     * A minority of machines is put back to snapshots, witnesses and all. Another minority has been cut off since those were
+     * A minority of machines is put back to snapshots, freshness markers and all. Another minority has been cut off since those were
      * taken. Together they are a majority that lacks payments, and the one node that has them is down.
      *
-     * @param clockBehind whether the restored machines' clocks are wrong too, so that their witnesses seem to be from the future
+     * @param clockBehind whether the restored machines' clocks are wrong too, so that their freshness markers seem to be from the future
      */
     void restoredMachines(boolean clockBehind) throws IOException, InterruptedException, TimeoutException {
         int minority = bed.nodes().size() / 2;
@@ -94,10 +94,10 @@ record DiskScripts(Stage stage, Testbed bed) {
     }
 
     /**
-     * Node 2 is cut off until it is benched, and is reached again only after node 1 has died. If the two that run went on, node 0
+     * Node 2 is cut off until it is deactivated, and is reached again only after node 1 has died. If the two that run went on, node 0
      * could forget that and go on with node 1. So they must wait.
      */
-    void benchedNodeReturns() throws IOException, InterruptedException, TimeoutException {
+    void deactivatedNodeReturns() throws IOException, InterruptedException, TimeoutException {
         stage.isolate(List.of(2));
         stage.offer(List.of(0, 1), Stage.AGEING);
         stage.kill(List.of(1));
@@ -134,7 +134,7 @@ record DiskScripts(Stage stage, Testbed bed) {
         stage.pay(List.of(1, 2));
         stage.kill(List.of(1, 2));
         MachineImage original = MachineImage.take(bed, 0, "clone");
-        new MachineImage(1, original.data(), original.witness()).restore(bed);
+        new MachineImage(1, original.data(), original.freshnessMarker()).restore(bed);
         stage.heal();
         stage.start(List.of(1));
         stage.tempt(List.of(0, 1));
@@ -152,7 +152,7 @@ record DiskScripts(Stage stage, Testbed bed) {
         stage.tempt(List.of(0, 1));
         stage.start(List.of(2));
         stage.offer(bed.nodes(), Duration.ofSeconds(10));
-        new OrderScripts(stage, bed).force(List.of(2));
+        new ForceRequestScripts(stage, bed).force(List.of(2));
     }
 
     /**

@@ -67,14 +67,14 @@ public enum Scenario {
     void play(Stage stage) throws IOException, InterruptedException, TimeoutException {
         var disks = new DiskScripts(stage, stage.bed());
         var copies = new CopyScripts(stage, stage.bed());
-        var orders = new OrderScripts(stage, stage.bed());
+        var forceRequests = new ForceRequestScripts(stage, stage.bed());
         switch (this) {
             case RESTORED_MACHINE, RESTORED_MACHINES_OF_FIVE -> disks.restoredMachines(false);
             case RESTORED_MACHINE_CLOCK_BEHIND -> disks.restoredMachines(true);
             case OLD_DISK_AT_POWER_LOSS -> disks.oldAtPowerLoss();
             case RESTART_BESIDE_DEAD_NODE -> disks.restartBesideDeadNode();
             case REBOOT_BESIDE_DEAD_NODE -> disks.rebootBesideDeadNode();
-            case BENCHED_NODE_RETURNS -> disks.benchedNodeReturns();
+            case BENCHED_NODE_RETURNS -> disks.deactivatedNodeReturns();
             case SWAPPED_DISKS -> disks.swapped();
             case CLONED_DISK -> disks.cloned();
             case TWO_EMPTY_DISKS -> disks.twoEmpty();
@@ -82,14 +82,14 @@ public enum Scenario {
             case COPY_ELSEWHERE -> copies.elsewhere();
             case COPY_STARTED_TWICE -> copies.startedTwice();
             case COPY_THEN_ORIGINAL -> copies.thenOriginal();
-            case FORCED_QUORUM -> orders.repeatedAndCutOff();
-            case STALE_ORDER -> orders.stale();
-            case OVERTAKEN_ORDER -> orders.overtaken();
-            case DECLINED_ORDER -> orders.declined();
-            case ORDER_IN_OLD_COPY -> orders.inOldCopy();
-            case RIVAL_ORDERS -> orders.rivals();
-            case LOST_NODES_RETURN -> orders.lostNodesReturn();
-            case OUTDATED_COPY -> orders.outdatedCopy();
+            case FORCED_QUORUM -> forceRequests.repeatedAndCutOff();
+            case STALE_ORDER -> forceRequests.stale();
+            case OVERTAKEN_ORDER -> forceRequests.overtaken();
+            case DECLINED_ORDER -> forceRequests.declined();
+            case ORDER_IN_OLD_COPY -> forceRequests.inOldCopy();
+            case RIVAL_ORDERS -> forceRequests.rivals();
+            case LOST_NODES_RETURN -> forceRequests.lostNodesReturn();
+            case OUTDATED_COPY -> forceRequests.outdatedCopy();
             case CLOCKS_AHEAD_AT_RESTART -> new ClockScripts(stage, stage.bed()).aheadAtRestart();
             case REVOKED_KEYS -> new AccessScripts(stage, stage.bed()).revokedKeys();
             case RESTORED_BACKUP -> new RestoreScript(stage).fromBackup();

@@ -56,7 +56,7 @@ public final class Stage implements AutoCloseable {
     static final Duration PATIENCE = Duration.ofSeconds(90);
     /** Long enough for a node to start, for a wrong election, and for some writes after it. */
     static final Duration TEMPTATION = Duration.ofSeconds(20);
-    /** A witness of this age is more than a few seconds old. */
+    /** A freshness marker of this age is more than a few seconds old. */
     static final Duration AGEING = Duration.ofSeconds(15);
     static final int SHARDS = 2;
     static final String SHOP = "shop";
@@ -315,7 +315,7 @@ public final class Stage implements AutoCloseable {
         return teller.unrecorded(node, Request.get("/v1/api_keys")).succeeded();
     }
 
-    /** A forced quorum turns the API keys off. This tries each key that an order has printed, as the manual says. */
+    /** A forced quorum turns the API keys off. This tries each key that a force request has printed, as the manual says. */
     private void turnRootOn(int node) {
         String root = ApiKey.idOf(Secrets.hash(bed.cluster().apiKey()));
         for (String rescue : commands.printedKeys())

@@ -9,18 +9,18 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.calls.Calls;
 import org.payledger.ledger.model.Accounts;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Evidence;
 import org.payledger.ledger.protocol.Reply;
 
 /**
- * Asks a payee's home for an opening while the key is being claimed, so that a first payment on a shard takes two steps
+ * Asks a payee's home for an opening while the key is being reserved, so that a first payment on a shard takes two steps
  * and not four. Guessing wrong costs only time: without an opening, {@link PrerequisiteFetcher} fetches one.
  */
 public final class Invitations {
-    /** How long a claimed order waits for an opening that it may not need. */
+    /** How long a reserved operation waits for an opening that it may not need. */
     private static final long PATIENCE_MILLIS = 25;
     private static final long REDELIVERY_MILLIS = 1000;
     /** Each opening that was needed pays for this many invitations, so they cease where parts are nearly always open. */
@@ -47,9 +47,9 @@ public final class Invitations {
         needless.set(account, 0, calls.clock());
     }
 
-    /** Sends an invitation if the shard may well lack a part of the order's payee. */
-    public @Nullable Invitation consider(Order order, int shard) {
-        String payee = credit == 0 ? null : payee(order);
+    /** Sends an invitation if the shard may well lack a part of the operation's payee. */
+    public @Nullable Invitation consider(Operation operation, int shard) {
+        String payee = credit == 0 ? null : payee(operation);
         if (payee == null) return null;
         if (needless.get(payee, calls.clock()) >= TRUSTED) {
             needless.set(payee, TRUSTED, calls.clock());
@@ -63,13 +63,13 @@ public final class Invitations {
                 calls.atOwner(slot, home -> calls.start(home, new Command.Invite(payee, shard))));
     }
 
-    private static @Nullable String payee(Order order) {
-        return switch (order) {
-            case Order.Payment payment -> payment.merchant();
-            case Order.Sale sale -> sale.splits().getFirst().merchant();
-            case Order.Hold hold -> hold.merchant();
-            case Order.Transfer transfer -> Accounts.isSource(transfer.from()) ? null : transfer.to();
-            case Order.Update _,Order.SetTerms _,Order.Legs _,Order.Capture _,Order.Release _,Order.Refund _,Order.Reversal _ ->
+    private static @Nullable String payee(Operation operation) {
+        return switch (operation) {
+            case Operation.Payment payment -> payment.merchant();
+            case Operation.Sale sale -> sale.splits().getFirst().merchant();
+            case Operation.Hold hold -> hold.merchant();
+            case Operation.Transfer transfer -> Accounts.isSource(transfer.from()) ? null : transfer.to();
+            case Operation.Update _,Operation.SetTerms _,Operation.Legs _,Operation.Capture _,Operation.Release _,Operation.Refund _,Operation.Reversal _ ->
                 null;
         };
     }
@@ -107,7 +107,7 @@ public final class Invitations {
         });
     }
 
-    /** One order's invitation. */
+    /** One operation's invitation. */
     public final class Invitation {
         private final String payee;
         private final int shard;
@@ -125,7 +125,7 @@ public final class Invitations {
             });
         }
 
-        /** Sends the order to the shard that its claim names, with the opening if that comes in time or is missed. */
+        /** Sends the operation to the shard that its reservation names, with the opening if that comes in time or is missed. */
         public CompletableFuture<Reply> accompany(int executor,
                 Function<List<Evidence>, CompletableFuture<Reply>> send) {
             if (executor != shard) return send.apply(List.of());
@@ -136,7 +136,7 @@ public final class Invitations {
                     : send.apply(List.of()).thenCompose(reply -> carryIfMissed(reply, send)));
         }
 
-        /** Called when the order has ended, in whatever way. */
+        /** Called when the operation has ended, in whatever way. */
         public void close() {
             answer.thenAccept(reply -> {
                 if (reply instanceof Reply.Invited invited && invited.added() && !delivered) {

@@ -32,7 +32,7 @@ public record EveryShard<T>(Function<Integer, CompletableFuture<T>> call, ToIntF
 
     /**
      * Includes the shards that the others know only for having been forced, which a status does not before cluster version 8. If both
-     * sides have lost a shard's first move, it owns no slot, but claims still lead to it.
+     * sides have lost a shard's first move, it owns no slot, but reservations still lead to it.
      */
     public static CompletableFuture<List<ShardStatus>> statusesWithForced(Calls calls,
             Function<Integer, CompletableFuture<Reply>> call) {

@@ -21,7 +21,7 @@ public final class LostIds {
     private static final Reply DEAD_END = Reply.Refused.of(Refusal.Reason.ID_LOST);
 
     private final Calls calls;
-    /** A claim that is further than this from an id's time, either way, may be of another use of the key. */
+    /** A reservation that is further than this from an id's time, either way, may be of another use of the key. */
     private final long longestResendMicros;
 
     public LostIds(Calls calls, LedgerRules rules) {
@@ -103,15 +103,15 @@ public final class LostIds {
     }
 
     private CompletableFuture<Reply> byKey(TransactionId id) {
-        Query query = new Query.ClaimOf(id.keyPrefix());
+        Query query = new Query.ReservationOf(id.keyPrefix());
         return calls.atOwner(KeyHash.slotOf(id.keyPrefix()), shard -> calls.read(shard, query))
                 .thenCompose(reply -> {
                     if (reply instanceof Reply.Absent && id.ageMicrosAt(calls.clock()) > longestResendMicros)
                         return completedFuture(DEAD_END);
-                    if (!(reply instanceof Reply.KeyClaim found)) return completedFuture(reply);
-                    return Math.abs(id.ageMicrosAt(found.claim().time())) > longestResendMicros
+                    if (!(reply instanceof Reply.FoundReservation found)) return completedFuture(reply);
+                    return Math.abs(id.ageMicrosAt(found.reservation().time())) > longestResendMicros
                             ? completedFuture(DEAD_END)
-                            : calls.read(found.claim().shard(), new Query.FindKey(found.key(), found.claim().time()));
+                            : calls.read(found.reservation().shard(), new Query.FindKey(found.key(), found.reservation().time()));
                 });
     }
 }

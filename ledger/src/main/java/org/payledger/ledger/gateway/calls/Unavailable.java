@@ -18,7 +18,7 @@ public final class Unavailable extends CompletionException {
 
     private static final String OUTDATED = "a forced quorum or a move of slots has overtaken the request";
 
-    private static final String OUTDATED_CLAIM = "a forced quorum has overtaken the request's claim";
+    private static final String OUTDATED_RESERVATION = "a forced quorum has overtaken the request's reservation";
 
     private static final String ARCHIVED = "the request needs history that only the archive has, and ";
     private static final String SILENT = " has no leader that answers";
@@ -94,12 +94,12 @@ public final class Unavailable extends CompletionException {
     }
 
     /** Unlike outdated aids, this cannot be cured by fetching them again. */
-    public static Unavailable ofOutdatedClaim() {
-        return new Unavailable(OUTDATED_CLAIM, false);
+    public static Unavailable ofOutdatedReservation() {
+        return new Unavailable(OUTDATED_RESERVATION, false);
     }
 
-    public static boolean isOutdatedClaim(Throwable failure) {
-        return failure instanceof Unavailable && OUTDATED_CLAIM.equals(failure.getMessage());
+    public static boolean isOutdatedReservation(Throwable failure) {
+        return failure instanceof Unavailable && OUTDATED_RESERVATION.equals(failure.getMessage());
     }
 
     /** Whether the request waits for a caller to send a lost request again, which may never happen. */

@@ -17,7 +17,7 @@ import org.payledger.ledger.gateway.legacy.OldRecordsWalk;
 import org.payledger.ledger.gateway.moves.SlotMover;
 import org.payledger.ledger.gateway.recovery.LossRecovery;
 import org.payledger.ledger.gateway.recovery.OldLossReview;
-import org.payledger.ledger.gateway.recovery.Reclaimer;
+import org.payledger.ledger.gateway.recovery.ReservationRebuilder;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Move;
 import org.payledger.ledger.protocol.Query;
@@ -72,7 +72,7 @@ public final class Janitor {
     private final Calls calls;
     private final int shard;
     private final List<Chore> chores;
-    private final Reclaimer reclaimer;
+    private final ReservationRebuilder rebuilder;
     private final Summer summer;
     private final SettledNotices settled;
     private @Nullable LossRecovery mender;
@@ -90,7 +90,7 @@ public final class Janitor {
         this.gateway = gateway;
         calls = gateway.calls;
         this.shard = shard;
-        reclaimer = new Reclaimer(gateway, shard);
+        rebuilder = new ReservationRebuilder(gateway, shard);
         settled = new SettledNotices(gateway, shard);
         StrayLinks strayLinks = new StrayLinks(calls, shard, gateway.rules().idleMicros());
         SharedHorizon horizon = new SharedHorizon(gateway);
@@ -113,7 +113,7 @@ public final class Janitor {
                         _ -> new Backfiller(gateway, shard, charges).step().thenApply(more -> new byte[more ? 1 : 0])),
                 new Chore(cursor -> shard == 0 ? horizon.runIfDue().thenApply(_ -> cursor) : completedFuture(cursor)),
                 new Chore(cursor -> finishMove().thenApply(_ -> cursor)),
-                new Chore(cursor -> reclaimer.run(forcedQuorums, soundMicros).thenApply(_ -> cursor)),
+                new Chore(cursor -> rebuilder.run(forcedQuorums, soundMicros).thenApply(_ -> cursor)),
                 new Chore(cursor -> mender == null ? completedFuture(cursor) : mender.run().thenApply(_ -> cursor)),
                 new Chore(cursor -> hasVersion6 && review != null
                         ? review.run().thenApply(_ -> cursor)
@@ -152,7 +152,7 @@ public final class Janitor {
 
     /** Says that a mending is due. Slots from a shard that has yet to be mended bring one without any forced quorum. */
     public void noteUnsound() {
-        reclaimer.lookAgain();
+        rebuilder.lookAgain();
         if (mender != null) mender.lookAgain();
     }
 

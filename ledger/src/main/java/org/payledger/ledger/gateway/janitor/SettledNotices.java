@@ -41,7 +41,7 @@ final class SettledNotices {
     private static final int CASES_PER_RUN = 50;
     private static final int RECORDS_PER_READ = 1000;
     private static final long REST_MICROS = 60_000_000;
-    /** A case that a key's claim raised may take this long to reach its shard. */
+    /** A case that a key's reservation raised may take this long to reach its shard. */
     private static final long REFERRAL_MICROS = 60_000_000;
     /** The types whose notices add nothing once another has come, and so leave no record. */
     private static final Map<Fact.Type, Fact.Type> SUPERSEDED = Map.of(Fact.Type.REFUND_FAILED,

@@ -16,7 +16,7 @@ import org.payledger.ledger.protocol.UntracedKeys;
 record UntracedKeySearch(Gateway gateway, int shard) {
     private static final int RECORDS_PER_PAGE = 1000;
 
-    /** @param expiredBefore the claims of later payments were still there for the backfill */
+    /** @param expiredBefore the reservations of later payments were still there for the backfill */
     CompletableFuture<?> run(long expiredBefore) {
         return find(expiredBefore).thenCompose(found -> !found
                 ? tell(shard, false)

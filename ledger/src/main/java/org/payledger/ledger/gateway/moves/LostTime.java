@@ -33,9 +33,9 @@ public final class LostTime {
 
     /**
      * Keeps such a time where a later leader, or a backup, will have it. Only an {@code OldLossRecovery} needs this, since the record
-     * of any other order has the time.
+     * of any other force request has the time.
      *
-     * @param soundMicros 0 if none is known. An earlier time that was kept stands, since an order may have promised it to other
+     * @param soundMicros 0 if none is known. An earlier time that was kept stands, since a force request may have promised it to other
      *        shards' copies. One that was kept for an earlier loss only costs time
      * @param forcedQuorums of the replica that knows it, which a later forced quorum may have overruled
      */

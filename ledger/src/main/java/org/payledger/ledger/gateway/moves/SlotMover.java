@@ -21,7 +21,7 @@ import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Consignment;
 import org.payledger.ledger.protocol.Doubt;
-import org.payledger.ledger.protocol.LateClaims;
+import org.payledger.ledger.protocol.LateReservations;
 import org.payledger.ledger.protocol.Move;
 import org.payledger.ledger.protocol.Parcel;
 import org.payledger.ledger.protocol.Query;
@@ -31,7 +31,7 @@ import org.payledger.ledger.protocol.Reply;
 public final class SlotMover {
     private static final byte[] START = new byte[0];
     private static final int PAGES_IN_FLIGHT = 4;
-    /** How many pages of late claims may be copied for each page before them. */
+    /** How many pages of late reservations may be copied for each page before them. */
     private static final int CATCH_UP_FACTOR = 10;
     /** A move of so few pages simply starts again after a failure. */
     private static final int FEW_PAGES = 4;
@@ -80,14 +80,14 @@ public final class SlotMover {
      * quorum has lost its beginning, and then the target must not be told that it has everything.
      */
     public CompletableFuture<Boolean> finish(Move move) {
-        return attempt(move, accept -> then(copy(move, cursor -> new Query.Claims(move, cursor)),
+        return attempt(move, accept -> then(copy(move, cursor -> new Query.Reservations(move, cursor)),
                 () -> then(catchUp(move), () -> then(handOver(move, accept),
                         () -> pages(_ -> relay(move.source(), new Command.EndMove(move)))))));
     }
 
     /** Gives the target what it has lost of a move that has ended. The source only answers queries. */
     public CompletableFuture<Boolean> sendAgain(Move move) {
-        return attempt(move, accept -> then(copy(move, cursor -> new Query.Claims(move, cursor)),
+        return attempt(move, accept -> then(copy(move, cursor -> new Query.Reservations(move, cursor)),
                 () -> then(copy(move, cursor -> new Query.FormerHomes(move, cursor)),
                         () -> conclude(accept, List.of()).thenApply(_ -> true))));
     }
@@ -120,7 +120,7 @@ public final class SlotMover {
         Command.Accept accept = new Command.Accept(move, target.forcedQuorums(), source, null);
         // A target that has the slots already accepts even a count that it does not have.
         Command.Accept onlyIfDone = new Command.Accept(move, -1, source, null);
-        // Rather now than after every claim has been copied.
+        // Rather now than after every reservation has been copied.
         if (calls.isOutdated(move.source(), since)) throw Unavailable.outdated();
         return Soundness.hasMended(calls, move.source()).thenCompose(isMended -> isMended && source.doubt() == null
                 ? completedFuture(accept)
@@ -131,7 +131,7 @@ public final class SlotMover {
 
     /**
      * The homes of a source that has yet to be mended may lack parts, so the target must mend them. One in doubt has too few
-     * claims as well. A target that has been forced takes that doubt over, and any other must wait for its end.
+     * reservations as well. A target that has been forced takes that doubt over, and any other must wait for its end.
      */
     private CompletableFuture<Command.Accept> handOnMending(Command.Accept accept, Reply.Doubting target) {
         Move move = accept.move();
@@ -147,7 +147,7 @@ public final class SlotMover {
                         null)));
     }
 
-    /** A source that was forced after the move's first page may have sent too few claims, and have yet to say so. */
+    /** A source that was forced after the move's first page may have sent too few reservations, and have yet to say so. */
     private CompletableFuture<Reply> conclude(Command.Accept accept, List<CompletableFuture<Reply>> deliveries) {
         return Futures.all(deliveries, delivery -> delivery)
                 .thenCombine(persistently(() -> calls.doubts(accept.move().source()), 1), (_, now) -> now)
@@ -166,7 +166,7 @@ public final class SlotMover {
     }
 
     /**
-     * Copies the claims that were made during the copy, while the source still serves, until less than a page is left for the
+     * Copies the reservations that were made during the copy, while the source still serves, until less than a page is left for the
      * pause. If they come about as fast as it copies them, it gives that up.
      */
     private CompletableFuture<Boolean> catchUp(Move move) {
@@ -174,10 +174,10 @@ public final class SlotMover {
         return calls.hasVersion(move.source(), Calls.VERSION_7).thenCompose(can -> !can
                 ? completedFuture(true)
                 : pages(cursor -> read(move,
-                        new Query.Claims(move, cursor.length == 0 ? LateClaims.firstCursor() : cursor))
+                        new Query.Reservations(move, cursor.length == 0 ? LateReservations.firstCursor() : cursor))
                         .thenCompose(reply -> {
                             if (!(reply instanceof Reply.Parcels page)) return completedFuture(reply);
-                            if (page.parcels().size() < LateClaims.PER_PAGE || sentPages >= most
+                            if (page.parcels().size() < LateReservations.PER_PAGE || sentPages >= most
                                     || Arrays.equals(cursor, page.cursor()))
                                 return completedFuture(Reply.OK);
                             packedFrom = page.cursor();

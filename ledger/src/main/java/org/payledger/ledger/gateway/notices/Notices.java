@@ -23,7 +23,7 @@ import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.TransactionId;
-import org.payledger.ledger.protocol.Claim;
+import org.payledger.ledger.protocol.KeyReservation;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Evidence;
 import org.payledger.ledger.protocol.ParkedPage;
@@ -64,22 +64,22 @@ public final class Notices {
     }
 
     /**
-     * A claim may be renewed or redirected while a notice is on its way, and a payment made under the new one would not
-     * take that notice. So one that was left to wait under a claim asks the key's owner again.
+     * A reservation may be renewed or redirected while a notice is on its way, and a payment made under the new one would not
+     * take that notice. So one that was left to wait under a reservation asks the key's owner again.
      *
-     * @param parkedUnder the claim under which the notice already waits
+     * @param parkedUnder the reservation under which the notice already waits
      */
     private CompletableFuture<Reply> sendByKey(String key, Notice notice, long listed, BooleanSupplier wanted,
-            Reply.@Nullable Claimed parkedUnder) {
+            Reply.@Nullable Reserved parkedUnder) {
         Command toOwner = new Command.DeliverByKey(key, 0, notice, listed, List.of());
         return afterSearch(KeyHash.of(sha256, key), shard -> calls.start(shard, toOwner))
                 .thenCompose(reply -> {
-                    if (!(reply instanceof Reply.Claimed claim)) return completedFuture(reply);
-                    if (claim.equals(parkedUnder)) return completedFuture(new Reply.Kept());
-                    return fetcher.run(evidence -> calls.write(claim.shard(),
-                            new Command.DeliverByKey(key, claim.time(), notice, listed, evidence)), wanted)
+                    if (!(reply instanceof Reply.Reserved reservation)) return completedFuture(reply);
+                    if (reservation.equals(parkedUnder)) return completedFuture(new Reply.Kept());
+                    return fetcher.run(evidence -> calls.write(reservation.shard(),
+                            new Command.DeliverByKey(key, reservation.time(), notice, listed, evidence)), wanted)
                             .thenCompose(outcome -> outcome instanceof Reply.Kept
-                                    ? sendByKey(key, notice, listed, wanted, claim)
+                                    ? sendByKey(key, notice, listed, wanted, reservation)
                                     : completedFuture(outcome));
                 });
     }
@@ -136,15 +136,15 @@ public final class Notices {
                 .thenApply(_ -> Reply.ABSENT);
     }
 
-    /** Before a claimed key is executed: moves its notices from its owner to the shard that executes it. */
-    public CompletableFuture<Boolean> handOver(KeyHash key, Reply.Claimed claim) {
-        return handOver(key, claim, offset -> calls.atOwner(key.slot(),
+    /** Before a reserved key is executed: moves its notices from its owner to the shard that executes it. */
+    public CompletableFuture<Boolean> handOver(KeyHash key, Reply.Reserved reservation) {
+        return handOver(key, reservation, offset -> calls.atOwner(key.slot(),
                 shard -> calls.read(shard, new Query.ParkedNotices(key, true, offset))));
     }
 
     /** Moves a key's notices from a shard that holds them to the one that executes it. */
-    public CompletableFuture<Boolean> handOver(int holder, KeyHash key, Reply.Claimed claim) {
-        return handOver(key, claim, from(holder, key));
+    public CompletableFuture<Boolean> handOver(int holder, KeyHash key, Reply.Reserved reservation) {
+        return handOver(key, reservation, from(holder, key));
     }
 
     /** Has a shard apply or list a key's notices, or passes them on to the shard that should. */
@@ -152,11 +152,11 @@ public final class Notices {
         KeyHash key = KeyHash.of(sha256, text);
         return Futures.loop(true, _ -> review(shard, text, null)
                 .thenCompose(reply -> reply instanceof Reply.Unsure
-                        ? reviewByClaim(shard, key, text)
+                        ? reviewByReservation(shard, key, text)
                         : completedFuture(reply))
                 .thenCompose(reply -> switch (reply) {
                     case Reply.More _ -> completedFuture(true);
-                    case Reply.Claimed claim -> handOver(shard, key, claim).thenApply(_ -> false);
+                    case Reply.Reserved reservation -> handOver(shard, key, reservation).thenApply(_ -> false);
                     case Reply.Moved _ -> new Transfer(key, from(shard, key),
                             page -> calls.atOwner(key.slot(), owner -> calls.write(owner, new Command.Park(page, 0))))
                             .run().thenApply(_ -> false);
@@ -164,20 +164,20 @@ public final class Notices {
                 }).thenApply(more -> more ? Optional.of(true) : Optional.empty()));
     }
 
-    private CompletableFuture<Reply> reviewByClaim(int shard, KeyHash key, String text) {
-        return calls.atOwner(key.slot(), owner -> calls.read(owner, new Query.ClaimOf(key.prefix())))
+    private CompletableFuture<Reply> reviewByReservation(int shard, KeyHash key, String text) {
+        return calls.atOwner(key.slot(), owner -> calls.read(owner, new Query.ReservationOf(key.prefix())))
                 .thenCompose(reply -> {
-                    if (!(reply instanceof Reply.KeyClaim(KeyHash found, Claim claim) && found.equals(key))) {
+                    if (!(reply instanceof Reply.FoundReservation(KeyHash found, KeyReservation reservation) && found.equals(key))) {
                         return review(shard, text, 0L);
                     }
-                    return claim.shard() == shard
-                            ? review(shard, text, claim.time())
-                            : completedFuture(new Reply.Claimed(claim.shard(), claim.time(), true));
+                    return reservation.shard() == shard
+                            ? review(shard, text, reservation.time())
+                            : completedFuture(new Reply.Reserved(reservation.shard(), reservation.time(), true));
                 });
     }
 
-    private CompletableFuture<Reply> review(int shard, String key, @Nullable Long claimTime) {
-        return fetcher.run(evidence -> calls.write(shard, new Command.ReviewParked(key, claimTime, evidence)));
+    private CompletableFuture<Reply> review(int shard, String key, @Nullable Long reservationTime) {
+        return fetcher.run(evidence -> calls.write(shard, new Command.ReviewParked(key, reservationTime, evidence)));
     }
 
     private IntFunction<CompletableFuture<Reply>> from(int holder, KeyHash key) {
@@ -185,14 +185,14 @@ public final class Notices {
     }
 
     /** The slot may be on the very shard that executes the key, which then has the notices already. */
-    private CompletableFuture<Boolean> handOver(KeyHash key, Reply.Claimed claim,
+    private CompletableFuture<Boolean> handOver(KeyHash key, Reply.Reserved reservation,
             IntFunction<CompletableFuture<Reply>> read) {
         return new Transfer(key,
                 offset -> read.apply(offset).thenApply(
-                        reply -> reply instanceof Reply.Notices page && page.shard() == claim.shard()
+                        reply -> reply instanceof Reply.Notices page && page.shard() == reservation.shard()
                                 ? Reply.ABSENT
                                 : reply),
-                page -> calls.write(claim.shard(), new Command.Park(page, claim.time()))).run();
+                page -> calls.write(reservation.shard(), new Command.Park(page, reservation.time()))).run();
     }
 
     private static Command.Flag flagOf(Case.Kind kind, String subject, String detail) {

@@ -28,7 +28,7 @@ final class AccountWalk {
     /** How many shards are walked at once. */
     private static final int LANES = 8;
 
-    /** What the orders and moves of older releases add. */
+    /** What the force requests and moves of older releases add. */
     interface Extras {
         default boolean skips(String account) {
             return false;

@@ -23,7 +23,7 @@ import org.payledger.ledger.protocol.Milestones;
 import org.payledger.ledger.protocol.Tail;
 
 /**
- * What a copy asks of every other shard before it obeys an order to force its quorum. It takes the {@link Verdict} on their
+ * What a copy asks of every other shard before it obeys a request to force its quorum. It takes the {@link Verdict} on their
  * milestones, cuts its tail by the {@link TailCheck}, and takes the verdict again on what is left.
  *
  * <p>Copies that are forced together record each other's forcings. So none obeys until each of the others has passed too, or
@@ -62,7 +62,7 @@ public final class Inquest {
         candidacy = candidacy(tail, null, List.of());
     }
 
-    /** This copy's answer to the other orders. Any thread may ask. */
+    /** This copy's answer to the other force requests. Any thread may ask. */
     public Candidacy candidacy() {
         return candidacy;
     }
@@ -94,7 +94,7 @@ public final class Inquest {
         if (fenced.get(shard)) return calls.milestones(shard);
         int own = tail.shard();
         var none = new SlotMap(0, own + 2, List.of(new SlotMap.Range(0, own + 1)));
-        return calls.write(shard, new Command.Fence(new Doubt(own, 0, tail.after(), none, tail.order())))
+        return calls.write(shard, new Command.Fence(new Doubt(own, 0, tail.after(), none, tail.forceRequest())))
                 .thenCompose(_ -> {
                     fenced.set(shard);
                     return calls.milestones(shard);
@@ -102,7 +102,7 @@ public final class Inquest {
     }
 
     private static Candidacy candidacy(Tail tail, @Nullable Milestones kept, List<Long> accepted) {
-        return new Candidacy(tail.order(), tail.deeds(), tail.lapses(), tail.rows(), tail.milestones().getLast(), kept,
+        return new Candidacy(tail.forceRequest(), tail.deeds(), tail.lapses(), tail.rows(), tail.milestones().getLast(), kept,
                 accepted);
     }
 
@@ -127,7 +127,7 @@ public final class Inquest {
             return switch (Verdict.of(all, shardsInMap)) {
                 case Verdict.Obey verdict -> next.apply(verdict);
                 case Verdict.Ask ask -> completedFuture(new Ask(ask.shards()));
-                // A copy that lacks something declines its own order, and this one can then be obeyed beside a later copy.
+                // A copy that lacks something declines its own force request, and this one can then be obeyed beside a later copy.
                 case Verdict.Decline lack ->
                     completedFuture(copies.stream().anyMatch(copy -> copy.shard() == lack.shard())
                             ? new Wait(lack.reason())
@@ -157,8 +157,8 @@ public final class Inquest {
 
         private Finding accept(int kept, Verdict.Obey verdict) {
             if (!copies.isEmpty()) hasAccepted = true;
-            candidacy = candidacy(tail, candidacy.kept(), copies.stream().map(Candidacy::order).toList());
-            List<Integer> undecided = shardsOf(copy -> !copy.accepted().contains(tail.order()));
+            candidacy = candidacy(tail, candidacy.kept(), copies.stream().map(Candidacy::forceRequest).toList());
+            List<Integer> undecided = shardsOf(copy -> !copy.accepted().contains(tail.forceRequest()));
             if (!undecided.isEmpty()) return waitFor(undecided);
             return new Obey(kept, Stream.concat(Stream.of(verdict.recordOf(tail.shard())),
                     KeptTails.note(tail, kept, shardsOf(_ -> true)).stream()).toList());

@@ -6,7 +6,7 @@ import org.payledger.ledger.protocol.Forcing;
 import org.payledger.ledger.protocol.Milestones;
 
 /**
- * The forced quorums that any shard knows of, and who is to remember them. Only a shard that every order has to ask may remember
+ * The forced quorums that any shard knows of, and who is to remember them. Only a shard that every force request has to ask may remember
  * another's, or it could hold that against a copy which has been obeyed. An added shard need not answer until slots begin to move
  * to it, since it may never have started.
  */

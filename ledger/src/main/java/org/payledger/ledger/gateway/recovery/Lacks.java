@@ -52,10 +52,10 @@ final class Lacks {
         return others.stream().filter(other -> other.shard() != shard).flatMap(this::forcings).findAny().isPresent();
     }
 
-    /** The greatest id among the shard's orders that only others remember, or the least number. Ids rise with the date. */
-    long latestMissedOrder(List<Milestones> all) {
+    /** The greatest id among the shard's force requests that only others remember, or the least number. Ids rise with the date. */
+    long latestMissedForceRequest(List<Milestones> all) {
         return all.stream().flatMap(other -> other.forcings().stream())
-                .filter(forcing -> forcing.shard() == shard && forcing.isOrder() && !own.forcings().contains(forcing))
+                .filter(forcing -> forcing.shard() == shard && forcing.isForceRequest() && !own.forcings().contains(forcing))
                 .mapToLong(Forcing::id).max().orElse(Long.MIN_VALUE);
     }
 
@@ -120,10 +120,10 @@ final class Lacks {
     }
 
     private Stream<String> forcings(Milestones other) {
-        // A quorum may have come back after a copy had answered under an order.
-        boolean lacksNamed = other.forcings().stream().filter(forcing -> own.isCopy() || !forcing.isOrder())
+        // A quorum may have come back after a copy had answered under a force request.
+        boolean lacksNamed = other.forcings().stream().filter(forcing -> own.isCopy() || !forcing.isForceRequest())
                 .anyMatch(forcing -> forcing.shard() == shard && !own.forcings().contains(forcing));
-        // The fence of an order counts no forced quorum.
+        // The fence of a force request counts no forced quorum.
         boolean lacksOlder = !own.older().areAllHeld() && other.older().fences().stream()
                 .anyMatch(fence -> fence.shard() == shard && fence.forcedQuorums() > 0 && !wasForcedFor(fence));
         return lacksNamed || lacksOlder ? Stream.of("an earlier forced quorum") : Stream.empty();

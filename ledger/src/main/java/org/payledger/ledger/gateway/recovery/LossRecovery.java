@@ -78,7 +78,7 @@ public final class LossRecovery implements AccountWalk.Extras {
         return openings.check(home, since);
     }
 
-    /** Release 0.3.0 kept no record of the homes that an unfinished move had brought, so no order could be declined for them. */
+    /** Release 0.3.0 kept no record of the homes that an unfinished move had brought, so no force request could be declined for them. */
     @Override
     public CompletableFuture<Reply> disown(Reply.Ties.Tie tie) {
         return calls.write(tie.shard(), new Command.Disown(tie.account(), 0));

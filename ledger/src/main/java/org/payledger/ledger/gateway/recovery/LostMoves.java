@@ -24,7 +24,7 @@ import org.payledger.ledger.protocol.Reply.MoveHistory.Stage;
 import org.payledger.ledger.protocol.Reply.MoveHistory.Step;
 
 /**
- * A forced quorum may lose a shard's side of some moves. Their slots would then have two owners, who would each claim
+ * A forced quorum may lose a shard's side of some moves. Their slots would then have two owners, who would each reserve
  * the same key, or none. So the shard catches up with what the others remember, one {@link MoveGaps gap} at a time.
  *
  * <p>It is frozen, and serves only an {@link OldLossRecovery}.
@@ -101,7 +101,7 @@ final class LostMoves {
                 each -> calls.read(each, new Query.Moves()).thenApply(MoveHistory.class::cast));
     }
 
-    /** A move that its target has only begun to receive is finished only once the lost claims can go with it. */
+    /** A move that its target has only begun to receive is finished only once the lost reservations can go with it. */
     private CompletableFuture<Boolean> close(Step gap, List<MoveHistory> histories) {
         Move move = gap.move();
         SlotMover mover = new SlotMover(calls);

@@ -15,7 +15,7 @@ import org.payledger.ledger.protocol.Milestones.Duty;
 import org.payledger.ledger.protocol.Reply;
 
 /**
- * Finishes the mending of an order that a release before 0.6.0 obeyed. Such a survivor may lack moves and forced quorums,
+ * Finishes the mending of a force request that a release before 0.6.0 obeyed. Such a survivor may lack moves and forced quorums,
  * which {@link LostMoves}, {@link LostOpenings} and {@link StrayResults} make up for. All of them are frozen.
  */
 final class OldLossRecovery implements AccountWalk.Extras {

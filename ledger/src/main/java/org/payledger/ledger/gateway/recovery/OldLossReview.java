@@ -26,7 +26,7 @@ import org.payledger.ledger.protocol.Reply;
  * again, and whatever has paid twice is listed.
  *
  * <p>Any shard's forced quorum may lose some of this, so it is repeated after each. It needs cluster version 6, whose moves bring no
- * lost claim back.
+ * lost reservation back.
  */
 public final class OldLossReview {
     /** The register that is set when a review ends. */

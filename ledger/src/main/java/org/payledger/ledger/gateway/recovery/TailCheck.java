@@ -31,8 +31,8 @@ import org.payledger.ledger.protocol.Tail;
  * or was lost in an earlier forced quorum. The same then holds for everything after it.
  */
 final class TailCheck {
-    /** Who answers for a shard: the copy with this order, or with 0 its leader. */
-    private record Speaker(int shard, long order) {}
+    /** Who answers for a shard: the copy with this force request, or with 0 its leader. */
+    private record Speaker(int shard, long forceRequest) {}
 
     private static final int ROWS_PER_QUERY = 500;
 
@@ -58,15 +58,15 @@ final class TailCheck {
         copies.forEach(this::compareRows);
         List<Speaker> unasked = Stream
                 .concat(led.stream().map(shard -> new Speaker(shard, 0)),
-                        copies.stream().map(copy -> new Speaker(copy.shard(), copy.order())))
+                        copies.stream().map(copy -> new Speaker(copy.shard(), copy.forceRequest())))
                 .filter(speaker -> !asked.contains(speaker)).toList();
-        return Futures.all(unasked, speaker -> askForClaims(speaker.shard, verdict)
+        return Futures.all(unasked, speaker -> askForReservations(speaker.shard, verdict)
                 .thenCompose(_ -> askForRows(speaker.shard)).thenCompose(_ -> searchResults(speaker))
                 .thenRun(() -> asked.add(speaker))).thenApply(_ -> kept);
     }
 
     /**
-     * A deposed leader may be sent the second steps of two claims of one key, since it did not learn that the first was void.
+     * A deposed leader may be sent the second steps of two reservations of one key, since it did not learn that the first was void.
      * What came before a forced quorum was committed by that.
      */
     private void compareWithItself() {
@@ -95,24 +95,24 @@ final class TailCheck {
         }
     }
 
-    /** A second step shows that its claim was committed, so the key's shard did not commit another in one step. */
+    /** A second step shows that its reservation was committed, so the key's shard did not commit another in one step. */
     private boolean yields(Deed deed, Deed rival) {
         if (!areOfOneUse(deed, rival)) return false;
         if (deed.wasForced() != rival.wasForced()) return rival.wasForced();
-        return deed.withClaim() == rival.withClaim() ? deed.time() <= rival.time() : deed.withClaim();
+        return deed.withReservation() == rival.withReservation() ? deed.time() <= rival.time() : deed.withReservation();
     }
 
     /**
-     * A claim whose result was committed is never replaced, and every mending brings it back. So if it is gone, a retry would
+     * A reservation whose result was committed is never replaced, and every mending brings it back. So if it is gone, a retry would
      * be paid again beside the deed.
      */
-    private CompletableFuture<?> askForClaims(int holder, Verdict.Obey verdict) {
+    private CompletableFuture<?> askForReservations(int holder, Verdict.Obey verdict) {
         List<Deed> settled = keptDeeds().stream().filter(deed -> verdict.holderOf(deed.key().slot()) == holder
                 && deed.time() <= verdict.settledUntil(deed.key().slot())).toList();
         return Futures.all(settled,
                 deed -> calls.read(holder, new Query.FindKey(deed.key(), 0, new Query.Anyway())).thenAccept(reply -> {
-                    boolean stands = reply instanceof Reply.Claimed claim && claim.shard() == tail.shard()
-                            && claim.time() == deed.time();
+                    boolean stands = reply instanceof Reply.Reserved reservation && reservation.shard() == tail.shard()
+                            && reservation.time() == deed.time();
                     if (!stands && calls.clock() - deed.time() <= keyLifeMicros) cutBefore(deed);
                 }));
     }
@@ -145,15 +145,15 @@ final class TailCheck {
     }
 
     private static boolean knowsForcingsOf(Milestones part, Milestones home) {
-        return home.forcings().stream().filter(forcing -> forcing.shard() == home.shard() && !forcing.isOrder())
+        return home.forcings().stream().filter(forcing -> forcing.shard() == home.shard() && !forcing.isForceRequest())
                 .allMatch(part.forcings()::contains);
     }
 
-    /** Results are filed by the time of their claims, so it goes through all since the tail began. */
+    /** Results are filed by the time of their reservations, so it goes through all since the tail began. */
     private CompletableFuture<Boolean> searchResults(Speaker speaker) {
         List<Deed> deeds = keptDeeds();
         if (deeds.isEmpty()) return completedFuture(true);
-        long until = speaker.order == 0 ? calls.clock() : Long.MAX_VALUE;
+        long until = speaker.forceRequest == 0 ? calls.clock() : Long.MAX_VALUE;
         return Futures.loop(cursors.getOrDefault(speaker, new byte[0]), cursor -> calls
                 .read(speaker.shard, new Query.RivalResults(deeds, tail.after(), until, cursor)).thenApply(reply -> {
                     Reply.Rivalled page = (Reply.Rivalled) reply;

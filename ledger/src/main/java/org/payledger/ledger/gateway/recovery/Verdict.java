@@ -15,7 +15,7 @@ import org.payledger.ledger.protocol.Reply.MoveHistory.Stage;
 
 /**
  * Whether some copies may be forced. Each must hold every one of its own {@link Milestones} that another shard remembers, and
- * the others must hold those that it remembers. Ownership and lineage then never go back, so a loss is one of claims,
+ * the others must hold those that it remembers. Ownership and lineage then never go back, so a loss is one of reservations,
  * results and counters, which the mending puts right.
  */
 public sealed interface Verdict {
@@ -41,13 +41,13 @@ public sealed interface Verdict {
                     : own.recovery());
         }
 
-        /** The shard whose rows have a slot's claims: its owner, or else the last to hand it over. */
+        /** The shard whose rows have a slot's reservations: its owner, or else the last to hand it over. */
         public int holderOf(int slot) {
             return answers.stream().max(Comparator.comparingLong(answer -> heldUntil(answer, slot))).orElseThrow()
                     .shard();
         }
 
-        /** No shard will search for a slot's claims up to this time. So one that its holder lacks had no committed result. */
+        /** No shard will search for a slot's reservations up to this time. So one that its holder lacks had no committed result. */
         public long settledUntil(int slot) {
             Milestones holder = answers.get(holderOf(slot));
             Recovery owner = answers.get(holder.moves().slots().shardOf(slot)).recovery();
@@ -90,13 +90,13 @@ public sealed interface Verdict {
 
     /**
      * The copies come first, since a later one may do. Two of them may be from different sides of a forced quorum, and each lack
-     * something that the other remembers. The side that was given up is one that a leader rules out, or else has missed the later order.
+     * something that the other remembers. The side that was given up is one that a leader rules out, or else has missed the later force request.
      */
     private static Comparator<Milestones> inOrderOfBlame(List<Milestones> all) {
         List<Milestones> leaders = all.stream().filter(answer -> !answer.isCopy()).toList();
         return Comparator.comparing(Milestones::isCopy)
                 .thenComparing(own -> own.isCopy() && new Lacks(own).first(leaders).isPresent())
-                .thenComparingLong(own -> own.isCopy() ? new Lacks(own).latestMissedOrder(all) : 0).reversed();
+                .thenComparingLong(own -> own.isCopy() ? new Lacks(own).latestMissedForceRequest(all) : 0).reversed();
     }
 
     private static Verdict decline(Milestones own, String missing) {

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Exact;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Notice;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.Sequel;
@@ -130,13 +130,13 @@ public final class Holds {
     }
 
     /** The caller has checked the accounts and the funds. */
-    public Recorded place(Order.Hold order) {
-        if (order.processor() == null) book.get(order.customer()).reserve(order.amount());
+    public Recorded place(Operation.Hold operation) {
+        if (operation.processor() == null) book.get(operation.customer()).reserve(operation.amount());
         mayBeOpen = true;
         placedSinceTick = true;
-        journal.append(new Cause.Hold(order.customer(), order.merchant(), order.amount(),
-                order.currency(), header.clock + order.expiresInSeconds() * 1_000_000, order.metadata(),
-                order.processor()));
+        journal.append(new Cause.Hold(operation.customer(), operation.merchant(), operation.amount(),
+                operation.currency(), header.clock + operation.expiresInSeconds() * 1_000_000, operation.metadata(),
+                operation.processor()));
         Recorded hold = journal.last();
         deadlines.put(deadline(hold), new Rows.Present());
         ages().placed(hold);

@@ -6,7 +6,7 @@ import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Codec;
 import org.payledger.ledger.model.KeyHash;
-import org.payledger.ledger.protocol.Claim;
+import org.payledger.ledger.protocol.KeyReservation;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.state.Header;
@@ -21,7 +21,7 @@ import org.payledger.ledger.store.Table;
  */
 public final class EarlierUses {
     /**
-     * What one search found. It holds until a claim of the time {@code since} is forgotten.
+     * What one search found. It holds until a reservation of the time {@code since} is forgotten.
      *
      * @param since if no use had ended, none begins before this
      * @param backfilled {@link KeyUses.Past#backfilled} at the search
@@ -47,8 +47,8 @@ public final class EarlierUses {
             };
             byte[] kept = forEveryNotice ? named.apply(Table.KEY_FINDINGS, RowKeys.key(key)) : null;
             if (kept != null && Finding.CODEC.decode(kept).holds(past, horizon)) return;
-            ClaimRow claimed = rows.claimOf(key);
-            past.hasEnded(key, claimed == null || claimed.claim().time() < horizon ? null : claimed.claim(), List.of(),
+            ReservationRow reserved = rows.reservationOf(key);
+            past.hasEnded(key, reserved == null || reserved.reservation().time() < horizon ? null : reserved.reservation(), List.of(),
                     row -> named.apply(Table.KEY_USES, row) != null);
             PackedUses.cellsOf(key, past.depths()).forEach(cell -> rows.scan(Table.USE_FILTERS, cell));
         }
@@ -74,7 +74,7 @@ public final class EarlierUses {
         KeyHash key = answers.key();
         Finding kept = kept(key);
         if (kept != null) return kept.ended ? Reply.ABSENT : Reply.OK;
-        Claim claim = keys.claim(RowKeys.key(key));
+        KeyReservation reservation = keys.reservation(RowKeys.key(key));
         List<Long> listed = new ArrayList<>();
         List<PackedUses.Hit> hits = uses.packed.hitsOf(key);
         boolean isSure = true;
@@ -83,22 +83,22 @@ public final class EarlierUses {
             else
                 isSure &= answers.unlisted().contains(hit.question());
         }
-        boolean ended = uses.hasEnded(key, claim, listed);
+        boolean ended = uses.hasEnded(key, reservation, listed);
         if (!ended && !isSure) return new Reply.MayBeUsed(hits.stream().map(PackedUses.Hit::question).toList());
-        keep(key, claim, ended);
+        keep(key, reservation, ended);
         return ended ? Reply.ABSENT : Reply.OK;
     }
 
     /**
-     * For a key that is being claimed while notices wait for it. That must not need the archive, and so leaves the packed
+     * For a key that is being reserved while notices wait for it. That must not need the archive, and so leaves the packed
      * uses out: they had ended a window before they were packed, so the search that let each notice wait has ruled them out.
      */
     public boolean haveEndedLately(KeyHash key) {
         Finding kept = kept(key);
         if (kept != null) return kept.ended;
-        Claim claim = keys.claim(RowKeys.key(key));
-        boolean ended = uses.hasEnded(key, claim, List.of());
-        if (uses.past().depths() == 0) keep(key, claim, ended);
+        KeyReservation reservation = keys.reservation(RowKeys.key(key));
+        boolean ended = uses.hasEnded(key, reservation, List.of());
+        if (uses.past().depths() == 0) keep(key, reservation, ended);
         return ended;
     }
 
@@ -107,11 +107,11 @@ public final class EarlierUses {
         return kept != null && kept.holds(uses.past(), keys.horizon()) ? kept : null;
     }
 
-    private void keep(KeyHash key, @Nullable Claim claim, boolean ended) {
+    private void keep(KeyHash key, @Nullable KeyReservation reservation, boolean ended) {
         KeyUses.Past past = uses.past();
         // More old uses may follow in this very entry, and would not outdate the finding.
         if (past.backfilled() < header.clock) {
-            long since = claim == null ? header.clock : Math.min(claim.time(), header.clock);
+            long since = reservation == null ? header.clock : Math.min(reservation.time(), header.clock);
             findings.put(RowKeys.key(key), new Finding(since, ended, past.backfilled()));
         }
     }

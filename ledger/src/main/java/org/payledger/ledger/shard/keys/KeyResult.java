@@ -14,7 +14,7 @@ public sealed interface KeyResult {
     @Tag(1)
     record Posted(long position) implements KeyResult {}
 
-    /** @param origin present if the key's claim is on another shard, which may lose it */
+    /** @param origin present if the key's reservation is on another shard, which may lose it */
     @Tag(2)
     record Refused(Refusal refusal, @Since(5) @Nullable Origin origin) implements KeyResult {
         @Override
@@ -23,13 +23,13 @@ public sealed interface KeyResult {
         }
     }
 
-    /** What a refusal needs to give back its claim, since it has no transaction that tells the order. */
+    /** What a refusal needs to give back its reservation, since it has no transaction that tells the operation. */
     record Origin(int slot, Digest fingerprint) {}
 
     /**
-     * Posted, with what the transaction does not tell of a claim that may be lost. That is the slot of a tagged key.
+     * Posted, with what the transaction does not tell of a reservation that may be lost. That is the slot of a tagged key.
      *
-     * @param fingerprint present if the order was amended, so that the claim is not that of the order as it was executed
+     * @param fingerprint present if the operation was amended, so that the reservation is not that of the operation as it was executed
      */
     @Tag(3)
     record Tagged(long position, int slot, @Since(5) @Nullable Digest fingerprint) implements KeyResult {}

@@ -15,7 +15,7 @@ import org.payledger.codec.Codec;
 import org.payledger.codec.Since;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.LedgerRules;
-import org.payledger.ledger.protocol.Claim;
+import org.payledger.ledger.protocol.KeyReservation;
 import org.payledger.ledger.protocol.Move;
 import org.payledger.ledger.protocol.Parcel;
 import org.payledger.ledger.protocol.Reply;
@@ -28,12 +28,12 @@ import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
 
 /**
- * A lasting row for each use of a key, which outlives its claim. Time is cut into <b>periods</b> of a key's life, so two
+ * A lasting row for each use of a key, which outlives its reservation. Time is cut into <b>periods</b> of a key's life, so two
  * uses of one key are never in the same period, and a row can be written without reading any.
  *
  * <p>The uses from before cluster version 5 are {@linkplain org.payledger.ledger.shard.payments.Backfill found later}, each perhaps more than once, and with
- * only their key's prefix and a time near their claim's. They have <b>old periods</b>, which are negative. Those are so
- * short that one tells whether a use came before the key's present claim.
+ * only their key's prefix and a time near their reservation's. They have <b>old periods</b>, which are negative. Those are so
+ * short that one tells whether a use came before the key's present reservation.
  *
  * <p>Where history leaves the nodes, the rows of the oldest periods give way to {@link PackedUses}.
  */
@@ -58,29 +58,29 @@ public final class KeyUses {
      */
     record Past(LedgerRules rules, List<Long> periods, long backfilled, int first, long depths) {
         /**
-         * @param claim the key's present one
+         * @param reservation the key's present one
          * @param packed the periods of its packed uses
          */
-        boolean hasEnded(KeyHash key, @Nullable Claim claim, List<Long> packed, Predicate<byte[]> hasRow) {
-            long own = claim == null ? Long.MAX_VALUE : periodOf(rules, claim.time());
+        boolean hasEnded(KeyHash key, @Nullable KeyReservation reservation, List<Long> packed, Predicate<byte[]> hasRow) {
+            long own = reservation == null ? Long.MAX_VALUE : periodOf(rules, reservation.time());
             Set<Long> used = new HashSet<>(packed);
-            used.removeIf(period -> isOldTraceOf(claim, period));
-            for (int index = first; index < periods.size() && !showEnd(used, claim); index++) {
+            used.removeIf(period -> isOldTraceOf(reservation, period));
+            for (int index = first; index < periods.size() && !showEnd(used, reservation); index++) {
                 long period = periods.get(index);
-                if (period != own && !isOldTraceOf(claim, period) && hasRow.test(rowOf(key, index))) used.add(period);
+                if (period != own && !isOldTraceOf(reservation, period) && hasRow.test(rowOf(key, index))) used.add(period);
             }
-            // A claim that was renewed may have its row in an earlier period than its own.
-            return showEnd(used, claim) || (!used.isEmpty() && IntStream.range(first, periods.size())
+            // A reservation that was renewed may have its row in an earlier period than its own.
+            return showEnd(used, reservation) || (!used.isEmpty() && IntStream.range(first, periods.size())
                     .anyMatch(index -> periods.get(index) == own && hasRow.test(rowOf(key, index))));
         }
 
-        private static boolean showEnd(Set<Long> used, @Nullable Claim claim) {
-            return !used.isEmpty() && (claim == null || used.size() > 1 || Collections.min(used) < 0);
+        private static boolean showEnd(Set<Long> used, @Nullable KeyReservation reservation) {
+            return !used.isEmpty() && (reservation == null || used.size() > 1 || Collections.min(used) < 0);
         }
 
-        private boolean isOldTraceOf(@Nullable Claim claim, long period) {
+        private boolean isOldTraceOf(@Nullable KeyReservation reservation, long period) {
             long oldPeriod = oldPeriodMicros(rules);
-            return period < 0 && claim != null && -period * oldPeriod > claim.time() - oldPeriod / 2;
+            return period < 0 && reservation != null && -period * oldPeriod > reservation.time() - oldPeriod / 2;
         }
 
         private byte[] rowOf(KeyHash key, int index) {
@@ -131,22 +131,22 @@ public final class KeyUses {
         return header.follows(RuleVersion.V0_5) && rules.retentionMicros() != LedgerRules.FOR_EVER;
     }
 
-    /** The period of the use that begins with a claim of this time. */
-    public long periodOf(long claimTime) {
-        return periodOf(rules, claimTime);
+    /** The period of the use that begins with a reservation of this time. */
+    public long periodOf(long reservationTime) {
+        return periodOf(rules, reservationTime);
     }
 
-    private static long periodOf(LedgerRules rules, long claimTime) {
-        return claimTime / rules.keyLifeMicros();
+    private static long periodOf(LedgerRules rules, long reservationTime) {
+        return reservationTime / rules.keyLifeMicros();
     }
 
-    /** A use from before version 5, from the time of its claim or of its payment. */
+    /** A use from before version 5, from the time of its reservation or of its payment. */
     public Parcel.OfUse old(long keyPrefix, long time) {
         KeyHash key = KeyHash.firstWith(keyPrefix);
         return new Parcel.OfUse(key.slot(), key.digest().high(), ~(time / oldPeriodMicros(rules)));
     }
 
-    /** An earlier use's payment is more than the retention before a claim, so its period ends over one period before. */
+    /** An earlier use's payment is more than the retention before a reservation, so its period ends over one period before. */
     private static long oldPeriodMicros(LedgerRules rules) {
         return Math.ceilDiv(rules.retentionMicros(), 2);
     }
@@ -181,16 +181,16 @@ public final class KeyUses {
     }
 
     /** By the uses that have not been packed, as none is before version 6. */
-    public boolean hasEnded(KeyHash key, @Nullable Claim claim) {
-        return hasEnded(key, claim, List.of());
+    public boolean hasEnded(KeyHash key, @Nullable KeyReservation reservation) {
+        return hasEnded(key, reservation, List.of());
     }
 
     /** See {@link Past#hasEnded}. */
-    boolean hasEnded(KeyHash key, @Nullable Claim claim, List<Long> packedPeriods) {
+    boolean hasEnded(KeyHash key, @Nullable KeyReservation reservation, List<Long> packedPeriods) {
         // Nothing is read until a period has passed.
         if (packedPeriods.isEmpty() && past.periods.size() == 1 && past.periods.getFirst() == periodOf(header.clock))
             return false;
-        return past.hasEnded(key, claim, packedPeriods, use -> rows.get(use) != null);
+        return past.hasEnded(key, reservation, packedPeriods, use -> rows.get(use) != null);
     }
 
     /** The period that is packed next, if any has rows. */

@@ -84,18 +84,18 @@ public final class NamedRows {
     }
 
     /** The position of a key's transaction, or 0 if it has none here, or if the way to it is not in memory. */
-    public long positionOf(KeyHash hash, long knownClaimTime) {
-        ClaimRow claimed = claimOf(hash);
-        if (claimed != null && claimed.position() != 0
-                && (knownClaimTime == 0 || claimed.positionFor(knownClaimTime) != 0))
-            return claimed.position();
-        long claimTime = claimed != null && knownClaimTime == 0 ? claimed.claim().time() : knownClaimTime;
-        return claimTime == 0 ? 0 : positionIn(RowKeys.result(claimTime, hash.digest()));
+    public long positionOf(KeyHash hash, long knownReservationTime) {
+        ReservationRow reserved = reservationOf(hash);
+        if (reserved != null && reserved.position() != 0
+                && (knownReservationTime == 0 || reserved.positionFor(knownReservationTime) != 0))
+            return reserved.position();
+        long reservationTime = reserved != null && knownReservationTime == 0 ? reserved.reservation().time() : knownReservationTime;
+        return reservationTime == 0 ? 0 : positionIn(RowKeys.result(reservationTime, hash.digest()));
     }
 
-    public @Nullable ClaimRow claimOf(KeyHash hash) {
-        byte[] claim = row(Table.CLAIMS, RowKeys.key(hash));
-        return claim == null ? null : ClaimRow.CODEC.decode(claim);
+    public @Nullable ReservationRow reservationOf(KeyHash hash) {
+        byte[] reservation = row(Table.CLAIMS, RowKeys.key(hash));
+        return reservation == null ? null : ReservationRow.CODEC.decode(reservation);
     }
 
     /** A record, or null if there is none here or it may not be waited for. */

@@ -36,7 +36,7 @@ public final class Resends {
     /** Takes the reply to the frame's next call, and returns it as its caller should see it. */
     public Reply next(Reply reply) {
         call++;
-        if (reply instanceof Reply.Claimed || reply instanceof Reply.Ok) return reply;
+        if (reply instanceof Reply.Reserved || reply instanceof Reply.Ok) return reply;
         if (reply instanceof Reply.Paid) {
             isOwn(false);
             return reply;

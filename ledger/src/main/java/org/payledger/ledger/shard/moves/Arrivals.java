@@ -2,7 +2,7 @@ package org.payledger.ledger.shard.moves;
 
 import java.util.function.Supplier;
 import org.payledger.ledger.model.KeyHash;
-import org.payledger.ledger.protocol.Claim;
+import org.payledger.ledger.protocol.KeyReservation;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Consignment;
 import org.payledger.ledger.protocol.Handover;
@@ -17,7 +17,7 @@ import org.payledger.ledger.shard.accounts.AccountBook;
 import org.payledger.ledger.shard.accounts.Postings;
 import org.payledger.ledger.shard.keys.KeyBook;
 import org.payledger.ledger.shard.keys.KeyUses;
-import org.payledger.ledger.shard.keys.PassedClaims;
+import org.payledger.ledger.shard.keys.PassedReservations;
 import org.payledger.ledger.shard.payments.EarlyNotices;
 import org.payledger.ledger.shard.state.Header;
 import org.payledger.ledger.shard.state.OwnedSlots;
@@ -44,12 +44,12 @@ public final class Arrivals {
     private final MoveLog log;
     private final MilestoneBook milestones;
     private final InheritedGaps inherited;
-    private final PassedClaims passed;
+    private final PassedReservations passed;
     private final ResendingGate resending;
     private final Registers registers;
 
     public Arrivals(Store store, Header header, OwnedSlots ownedSlots, AccountBook book, Postings postings,
-            KeyBook keys, KeyUses uses, EarlyNotices early, MoveRecovery recovery, MoveLog log, PassedClaims passed) {
+            KeyBook keys, KeyUses uses, EarlyNotices early, MoveRecovery recovery, MoveLog log, PassedReservations passed) {
         this.header = header;
         this.ownedSlots = ownedSlots;
         this.keys = keys;
@@ -90,7 +90,7 @@ public final class Arrivals {
         else if (!admit(command)) return Reply.OUTDATED;
         for (Parcel parcel : command.parcels()) {
             switch (parcel) {
-                case Parcel.OfClaim(KeyHash key, Claim claim) -> keys.adopt(key, claim);
+                case Parcel.OfReservation(KeyHash key, KeyReservation reservation) -> keys.adopt(key, reservation);
                 case Parcel.OfParked(KeyHash key, Parked parked) -> early.unpack(key, parked);
                 case Parcel.OfNotices(KeyHash key, ParkedPage page) -> early.unpack(key, page);
                 case Parcel.OfUse use -> uses.add(use.slot(), use.keyHigh(), use.period());
@@ -101,7 +101,7 @@ public final class Arrivals {
                     passed.note(move, keys.horizon());
                 }
                 case Parcel.OfImportedHorizon(long time) -> header.ageing.forgetBefore(time);
-                case Parcel.OfPassedClaims(long before) -> passed.note(move, before);
+                case Parcel.OfPassedReservations(long before) -> passed.note(move, before);
                 case Parcel.OfResending _ -> resending.inherit();
                 case Parcel.OfUntracedKeys _ ->
                     registers.set(UntracedKeys.set(registers.get(UntracedKeys.REGISTER), true));
@@ -110,7 +110,7 @@ public final class Arrivals {
         return Reply.OK;
     }
 
-    /** Claims alone bind the source to nothing. The target remembers the handover from the first page that follows it. */
+    /** Reservations alone bind the source to nothing. The target remembers the handover from the first page that follows it. */
     private boolean admit(Command.Unpack command) {
         Move move = command.move();
         Consignment page = command.consignment();

@@ -9,13 +9,13 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Fixed;
 import org.payledger.ledger.model.Hashes;
-import org.payledger.ledger.protocol.Claim;
+import org.payledger.ledger.protocol.KeyReservation;
 import org.payledger.ledger.protocol.Consignment;
 import org.payledger.ledger.protocol.Move;
 import org.payledger.ledger.protocol.Reply;
-import org.payledger.ledger.shard.keys.ClaimRow;
+import org.payledger.ledger.shard.keys.ReservationRow;
 import org.payledger.ledger.shard.keys.KeyBook;
-import org.payledger.ledger.shard.keys.LiveClaims;
+import org.payledger.ledger.shard.keys.LiveReservations;
 import org.payledger.ledger.shard.state.OwnedSlots;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.shard.state.Rows;
@@ -23,19 +23,19 @@ import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
 
 /**
- * What a target has taken in of the moves that are under way, from cluster version 6. It first discards the claims that it
+ * What a target has taken in of the moves that are under way, from cluster version 6. It first discards the reservations that it
  * has in their slots, which may be from entries that their source has since lost. Then it counts each driver's pages, since a
  * deposed leader may log the last step without them. A new password may follow a loss, so all of that then starts again.
  */
 public final class Intakes {
-    private static final int CLAIMS_PER_STEP = 1000;
+    private static final int RESERVATIONS_PER_STEP = 1000;
     /** The driver of an attempt that more than so many have followed must start again. */
     private static final int MOST_ATTEMPTS = 16;
 
     /** @param pages the bits of the pages that have come */
     private record Attempt(@Fixed long id, byte[] pages) {}
 
-    /** @param discardFrom the next claim to discard, or empty once there is none */
+    /** @param discardFrom the next reservation to discard, or empty once there is none */
     private record Intake(Move move, byte[] discardFrom, List<Attempt> attempts) {}
 
     private record Stored(@Nullable Long password, List<Intake> all) {}
@@ -57,7 +57,7 @@ public final class Intakes {
     /** Replicas may differ in their expired rows, so only a read may count those, and a log entry is told where to stop. */
     public Reply nextToDiscard(Move move) {
         byte[] from = of(move).discardFrom;
-        byte[] next = from.length == 0 ? from : LiveClaims.page(keys, from, move::covers).next();
+        byte[] next = from.length == 0 ? from : LiveReservations.page(keys, from, move::covers).next();
         return new Reply.More(next.length == 0 ? RowKeys.slot(move.to()) : next);
     }
 
@@ -102,22 +102,22 @@ public final class Intakes {
     }
 
     /**
-     * A claim that has a result here is true whatever was lost, and stays. Each store drops expired rows in its own time, so
+     * A reservation that has a result here is true whatever was lost, and stays. Each store drops expired rows in its own time, so
      * those do not count towards the step.
      */
     private byte[] discardSome(Move move, byte[] from, byte[] upTo) {
         if (Arrays.compareUnsigned(upTo, from) <= 0) return from;
         int live = 0;
         for (byte[] next = from; next.length > 0;) {
-            Rows.Page<ClaimRow> page = keys.claims.page(next,
-                    key -> move.covers(RowKeys.slotOf(key)) && Arrays.compareUnsigned(key, upTo) < 0, CLAIMS_PER_STEP);
-            for (Rows.Row<ClaimRow> row : page.rows()) {
-                Claim claim = row.value().claim();
-                if (keys.forgotten(claim.time())) continue;
-                if (live++ == CLAIMS_PER_STEP) return row.key();
-                boolean stays = ownedSlots.owns(RowKeys.slotOf(row.key())) || (claim.shard() == ownedSlots.shard
-                        && keys.result(RowKeys.keyOf(row.key()), claim.time()) != null);
-                if (!stays) keys.claims.put(row.key(), ClaimRow.VOID);
+            Rows.Page<ReservationRow> page = keys.reservations.page(next,
+                    key -> move.covers(RowKeys.slotOf(key)) && Arrays.compareUnsigned(key, upTo) < 0, RESERVATIONS_PER_STEP);
+            for (Rows.Row<ReservationRow> row : page.rows()) {
+                KeyReservation reservation = row.value().reservation();
+                if (keys.forgotten(reservation.time())) continue;
+                if (live++ == RESERVATIONS_PER_STEP) return row.key();
+                boolean stays = ownedSlots.owns(RowKeys.slotOf(row.key())) || (reservation.shard() == ownedSlots.shard
+                        && keys.result(RowKeys.keyOf(row.key()), reservation.time()) != null);
+                if (!stays) keys.reservations.put(row.key(), ReservationRow.VOID);
             }
             next = page.next();
         }
@@ -134,7 +134,7 @@ public final class Intakes {
         return stored != null && Objects.equals(stored.password, recovery.password()) ? stored.all : List.of();
     }
 
-    /** Any other intake of the same slots becomes void, since its claims may have been discarded. */
+    /** Any other intake of the same slots becomes void, since its reservations may have been discarded. */
     private void save(Move move, @Nullable Intake intake) {
         rows.put(RowKeys.INTAKES, new Stored(recovery.password(), Stream
                 .concat(valid().stream().filter(other -> !other.move.overlaps(move)), Stream.ofNullable(intake))

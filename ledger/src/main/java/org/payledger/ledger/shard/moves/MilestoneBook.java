@@ -74,11 +74,11 @@ public final class MilestoneBook {
     }
 
     /**
-     * A copy may answer under an order and never be forced, so the shard takes such orders for its own. It never takes an entry
+     * A copy may answer under a force request and never be forced, so the shard takes such force requests for its own. It never takes an entry
      * that it did not log, or a deposed leader could pass for a later survivor.
      */
     public Reply note(List<Forcing> told) {
-        return add(told.stream().filter(forcing -> forcing.shard() != shard || forcing.isOrder()).toList());
+        return add(told.stream().filter(forcing -> forcing.shard() != shard || forcing.isForceRequest()).toList());
     }
 
     private Reply add(List<Forcing> told) {

@@ -1,5 +1,5 @@
 /**
  * A shard's side of moving slots. The target serves a slot only after the source has stopped, and has sent all of its
- * claims, homes and parked notices.
+ * reservations, homes and parked notices.
  */
 package org.payledger.ledger.shard.moves;

@@ -19,7 +19,7 @@ import org.payledger.ledger.protocol.Parcel;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.protocol.UntracedKeys;
 import org.payledger.ledger.shard.journal.Journal;
-import org.payledger.ledger.shard.keys.ClaimRow;
+import org.payledger.ledger.shard.keys.ReservationRow;
 import org.payledger.ledger.shard.keys.KeyBook;
 import org.payledger.ledger.shard.keys.KeyUses;
 import org.payledger.ledger.shard.state.Header;
@@ -34,7 +34,7 @@ import org.payledger.ledger.store.Table;
 /**
  * A walk over what a shard did before cluster version 5, for what that version's rules would have kept. It finds the uses
  * of keys, the notices that now mean more, and the failed charges. A janitor carries each page where it belongs before the walk
- * goes on, and all of that may be repeated. The claims come first, since they expire, and are all that is left of a key
+ * goes on, and all of that may be repeated. The reservations come first, since they expire, and are all that is left of a key
  * before 0.4.0.
  */
 public final class Backfill {
@@ -48,7 +48,7 @@ public final class Backfill {
      */
     private record Stored(long since, long lastPosition, BackfillPlace place, long stepped) {
         boolean isDone() {
-            return place.claims() == null && place.position() >= lastPosition;
+            return place.reservations() == null && place.position() >= lastPosition;
         }
     }
 
@@ -116,8 +116,8 @@ public final class Backfill {
             return new Reply.KeysUnsearched(walk.stepped - keyLifeMicros);
         }
         if (walk == null || walk.isDone()) return waited.page();
-        byte[] cursor = walk.place.claims();
-        return cursor == null ? records(walk) : claims(walk, cursor);
+        byte[] cursor = walk.place.reservations();
+        return cursor == null ? records(walk) : reservations(walk, cursor);
     }
 
     public Reply step(Command.StepBackfill command) {
@@ -125,18 +125,18 @@ public final class Backfill {
         Stored old = state;
         BackfillPlace from = command.from();
         if (old == null || old.place.round() != from.round() || old.place.position() != from.position()
-                || !Arrays.equals(old.place.claims(), from.claims())) {
+                || !Arrays.equals(old.place.reservations(), from.reservations())) {
             return Reply.ABSENT;
         }
         save(new Stored(old.since, old.lastPosition, command.to(), header.clock));
         return Reply.OK;
     }
 
-    private Reply claims(Stored walk, byte[] cursor) {
-        Rows.Page<ClaimRow> page = keys.claims.page(cursor, _ -> uses.areKept(), ROWS_PER_PAGE);
+    private Reply reservations(Stored walk, byte[] cursor) {
+        Rows.Page<ReservationRow> page = keys.reservations.page(cursor, _ -> uses.areKept(), ROWS_PER_PAGE);
         List<Parcel.OfUse> found = page.rows().stream()
-                .filter(row -> row.value().claim().time() <= walk.since && !row.value().equals(ClaimRow.VOID))
-                .map(row -> uses.old(RowKeys.keyOf(row.key()).prefix(), row.value().claim().time())).toList();
+                .filter(row -> row.value().reservation().time() <= walk.since && !row.value().equals(ReservationRow.VOID))
+                .map(row -> uses.old(RowKeys.keyOf(row.key()).prefix(), row.value().reservation().time())).toList();
         return new Reply.Backfill(found, List.of(), List.of(), walk.place,
                 new BackfillPlace(walk.place.round(), page.isLast() ? null : page.next(), 0));
     }

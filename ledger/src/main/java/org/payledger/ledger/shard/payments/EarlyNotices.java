@@ -19,7 +19,7 @@ import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.PaymentTotals;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
-import org.payledger.ledger.protocol.Claim;
+import org.payledger.ledger.protocol.KeyReservation;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Evidence;
 import org.payledger.ledger.protocol.KeyedCommand;
@@ -45,7 +45,7 @@ import org.payledger.ledger.shard.state.RuleVersion;
 
 /**
  * Notices that name a key with no payment yet. One shard alone decides whether such a notice is applied or listed as
- * unmatched: the key's owner while there is no claim, and from then on the shard that the claim names. Any other shard
+ * unmatched: the key's owner while there is no reservation, and from then on the shard that the reservation names. Any other shard
  * that holds one only passes it on, and forgets it once the copy is durable.
  */
 public final class EarlyNotices {
@@ -74,7 +74,7 @@ public final class EarlyNotices {
          */
         record Unmatched(IntPredicate due, boolean mayPay) implements Verdict {}
 
-        /** @param where a claim, the key's owner, or that the owner must be asked */
+        /** @param where a reservation, the key's owner, or that the owner must be asked */
         record PassOn(Reply where) implements Verdict {}
     }
 
@@ -131,19 +131,19 @@ public final class EarlyNotices {
         return queue != null && parked.hasRefundOrDispute(key, queue);
     }
 
-    /** Whether any notice could be waiting for an order. */
+    /** Whether any notice could be waiting for an operation. */
     public boolean mayAwait(KeyedCommand command) {
         return header.parkedKeys > 0 || !command.early.isEmpty();
     }
 
-    /** Runs an order, and applies to the payment that it makes whatever waited for it. */
-    public Reply around(KeyedCommand command, Execution order) {
+    /** Runs an operation, and applies to the payment that it makes whatever waited for it. */
+    public Reply around(KeyedCommand command, Execution operation) {
         KeyHash key = command.key();
-        if (!header.follows(RuleVersion.V0_4)) return aroundAsBefore(command, order);
+        if (!header.follows(RuleVersion.V0_4)) return aroundAsBefore(command, operation);
         Queue queue = parked.open(key);
         long work = queue == null ? 0 : (long) Allowance.PER_NOTICE * parked.count(queue);
         if (header.allowance.putsOff(work)) return Reply.LATER;
-        Reply reply = order.run(queue != null && queue.disputed());
+        Reply reply = operation.run(queue != null && queue.disputed());
         Recorded payment = queue == null ? null : paymentOf(reply);
         if (queue != null && payment != null) {
             applyAll(key, queue, payment, command.evidence);
@@ -173,9 +173,9 @@ public final class EarlyNotices {
     /**
      * Lists the notices that a key's new payment must not take. Earlier rules may have let one wait that is about an ended use.
      *
-     * @return {@link Reply#OK}, or why the key cannot be claimed yet
+     * @return {@link Reply#OK}, or why the key cannot be reserved yet
      */
-    public Reply clearForClaim(KeyHash key) {
+    public Reply clearForReservation(KeyHash key) {
         if (!giveUpIfOverdue(key)) return Reply.LATER;
         Queue queue = header.follows(RuleVersion.V0_6) ? parked.get(key) : null;
         if (queue != null && reuse.awaitsUses()) return new Reply.Backfilling(recovery.forcedQuorums());
@@ -186,7 +186,7 @@ public final class EarlyNotices {
         return Reply.OK;
     }
 
-    /** Before a key is claimed or gets another notice: lists those that have had their time, as the sweep may not have yet. Returns false if some must wait for another entry. */
+    /** Before a key is reserved or gets another notice: lists those that have had their time, as the sweep may not have yet. Returns false if some must wait for another entry. */
     private boolean giveUpIfOverdue(KeyHash key) {
         Queue queue = header.follows(RuleVersion.V0_5) ? parked.open(key) : null;
         while (queue != null && verdict(key, queue, null) instanceof Verdict.Unmatched unmatched) {
@@ -217,7 +217,7 @@ public final class EarlyNotices {
             return true;
         });
         if (!departures.isEmpty())
-            parked.add(key, new ParkedPage(queue.key(), header.clock, departures), queue.claimTime());
+            parked.add(key, new ParkedPage(queue.key(), header.clock, departures), queue.reservationTime());
         return done;
     }
 
@@ -228,7 +228,7 @@ public final class EarlyNotices {
         if (queue != null && parked.count(queue) >= MAX_PER_KEY && !parked.has(key, command.notice())) {
             return cases.unmatched(key.slot(), command.key(), command.notice());
         }
-        parked.add(key, new ParkedPage(command.key(), header.clock, List.of(command.notice())), command.claimTime());
+        parked.add(key, new ParkedPage(command.key(), header.clock, List.of(command.notice())), command.reservationTime());
         return new Reply.Kept();
     }
 
@@ -258,7 +258,7 @@ public final class EarlyNotices {
         Queue queue = parked.open(key);
         if (queue == null) return Reply.OK;
         Reply[] left = {new Reply.More(RowKeys.FIRST)};
-        return switch (verdict(key, queue, command.claimTime())) {
+        return switch (verdict(key, queue, command.reservationTime())) {
             case Verdict.Wait _ -> Reply.OK;
             case Verdict.PassOn(Reply where) -> where;
             case Verdict.Apply(Recorded payment) -> parked.removePage(key, queue, _ -> true, notice -> {
@@ -283,12 +283,12 @@ public final class EarlyNotices {
         return new Reply.Notices(ownedSlots.shard, queue.touched(), page, from + page.notices().size() < queue.next());
     }
 
-    /** Takes a copy of notices from another shard: as the one that a claim names, or with no claim as the owner. */
+    /** Takes a copy of notices from another shard: as the one that a reservation names, or with no reservation as the owner. */
     public Reply receive(Command.Park command) {
         KeyHash key = KeyHash.of(sha256, command.page().key());
-        if (command.claimTime() == 0 && !ownedSlots.owns(key.slot())) return ownedSlots.moved(key.slot());
+        if (command.reservationTime() == 0 && !ownedSlots.owns(key.slot())) return ownedSlots.moved(key.slot());
         parked.open(key);
-        parked.add(key, command.page(), command.claimTime());
+        parked.add(key, command.page(), command.reservationTime());
         return Reply.OK;
     }
 
@@ -312,7 +312,7 @@ public final class EarlyNotices {
 
     /**
      * Gives up some notices of slots that have left. It may be repeated after the target has stopped taking them, so it
-     * leaves whatever has come here since, which is under a claim.
+     * leaves whatever has come here since, which is under a reservation.
      *
      * @return the cursor of the rest, or empty
      */
@@ -325,7 +325,7 @@ public final class EarlyNotices {
         int notices = 0;
         for (Rows.Row<Queue> row : page.rows()) {
             if (notices >= PACKED_PER_STEP) return row.key();
-            if (row.value().claimTime() != 0) continue;
+            if (row.value().reservationTime() != 0) continue;
             notices += row.value().next() - row.value().first();
             pack(ParkedNotices.keyOf(row.key()), row.value(), packer);
         }
@@ -362,10 +362,10 @@ public final class EarlyNotices {
         parked.add(key, page, 0);
     }
 
-    private Reply aroundAsBefore(KeyedCommand command, Execution order) {
+    private Reply aroundAsBefore(KeyedCommand command, Execution operation) {
         byte[] row = RowKeys.key(command.key());
         List<Fact> facts = OldParkedFacts.union(command.early, old.parked(row));
-        Reply reply = order.run(facts.stream().anyMatch(fact -> fact.type().isDispute()));
+        Reply reply = operation.run(facts.stream().anyMatch(fact -> fact.type().isDispute()));
         Recorded payment = facts.isEmpty() ? null : paymentOf(reply);
         if (payment != null) {
             facts.forEach(
@@ -402,9 +402,9 @@ public final class EarlyNotices {
     }
 
     private void pack(KeyHash key, Queue queue, BiConsumer<byte[], Parcel> packer) {
-        Claim claim = keys.claim(RowKeys.key(key));
-        if (claim != null && claim.shard() == ownedSlots.shard) {
-            parked.add(key, new ParkedPage(queue.key(), queue.since(), List.of()), claim.time());
+        KeyReservation reservation = keys.reservation(RowKeys.key(key));
+        if (reservation != null && reservation.shard() == ownedSlots.shard) {
+            parked.add(key, new ParkedPage(queue.key(), queue.since(), List.of()), reservation.time());
             return;
         }
         int[] pages = {0};
@@ -414,22 +414,22 @@ public final class EarlyNotices {
     }
 
     private Verdict verdict(KeyHash key, Queue queue, @Nullable Long confirmed) {
-        long claimTime = Math.max(queue.claimTime(), confirmed == null ? 0 : confirmed);
+        long reservationTime = Math.max(queue.reservationTime(), confirmed == null ? 0 : confirmed);
         boolean owner = ownedSlots.owns(key.slot());
         if (owner) {
-            Claim claim = keys.claim(RowKeys.key(key));
-            if (claim == null && recovery.inDoubt()) return new Verdict.Wait();
-            if (claim != null && claim.shard() != ownedSlots.shard) {
-                return new Verdict.PassOn(new Reply.Claimed(claim.shard(), claim.time(), true));
+            KeyReservation reservation = keys.reservation(RowKeys.key(key));
+            if (reservation == null && recovery.inDoubt()) return new Verdict.Wait();
+            if (reservation != null && reservation.shard() != ownedSlots.shard) {
+                return new Verdict.PassOn(new Reply.Reserved(reservation.shard(), reservation.time(), true));
             }
-            claimTime = claim == null ? 0 : claim.time();
-        } else if (claimTime == 0) {
+            reservationTime = reservation == null ? 0 : reservation.time();
+        } else if (reservationTime == 0) {
             return new Verdict.PassOn(ownedSlots.moved(key.slot()));
         }
-        KeyResult result = claimTime == 0 || keys.forgotten(claimTime) ? null : keys.result(key, claimTime);
+        KeyResult result = reservationTime == 0 || keys.forgotten(reservationTime) ? null : keys.result(key, reservationTime);
         if (result == null) {
             if (!owner && confirmed == null) return new Verdict.PassOn(new Reply.Unsure());
-            IntPredicate overdue = overdue(key, queue, claimTime);
+            IntPredicate overdue = overdue(key, queue, reservationTime);
             return overdue.test(queue.first()) ? new Verdict.Unmatched(overdue, true) : new Verdict.Wait();
         }
         Recorded made = result instanceof KeyResult.Refused ? null : journal.read(result.position());
@@ -438,9 +438,9 @@ public final class EarlyNotices {
                 : new Verdict.Unmatched(_ -> true, false);
     }
 
-    /** A claim is the payment's coming, so the notices that it has met wait for as long as it may be executed. */
-    private IntPredicate overdue(KeyHash key, Queue queue, long claimTime) {
-        return number -> header.ageing.leastSince(Math.max(parked.arrival(key, queue, number), claimTime),
+    /** A reservation is the payment's coming, so the notices that it has met wait for as long as it may be executed. */
+    private IntPredicate overdue(KeyHash key, Queue queue, long reservationTime) {
+        return number -> header.ageing.leastSince(Math.max(parked.arrival(key, queue, number), reservationTime),
                 header.clock) > rules.windowMicros();
     }
 }

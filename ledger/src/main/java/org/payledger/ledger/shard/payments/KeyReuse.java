@@ -10,7 +10,7 @@ import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.Recorded;
-import org.payledger.ledger.protocol.Claim;
+import org.payledger.ledger.protocol.KeyReservation;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.protocol.UntracedKeys;
@@ -92,14 +92,14 @@ public final class KeyReuse {
     }
 
     private boolean wasAmbiguousAtVersion5(KeyHash key, Notice notice) {
-        if (isAgeless(notice)) return uses.hasEnded(key, keys.claim(RowKeys.key(key)));
+        if (isAgeless(notice)) return uses.hasEnded(key, keys.reservation(RowKeys.key(key)));
         Charge charge = Notice.chargeOf(notice);
         if (charge == null || !header.follows(RuleVersion.V0_5)) return false;
         // The payment's shard leaves its downtime out of a charge's age. A key that has been used before gets no such benefit.
         long longAfter = charge.created() + rules.keyLifeMicros() / 2;
         if (header.clock <= longAfter) return false;
-        Claim claim = keys.claim(RowKeys.key(key));
-        return (claim == null || claim.time() > longAfter) && uses.hasEnded(key, claim);
+        KeyReservation reservation = keys.reservation(RowKeys.key(key));
+        return (reservation == null || reservation.time() > longAfter) && uses.hasEnded(key, reservation);
     }
 
     /** @param listed the time before which the processor's list puts the notice, or 0 */

@@ -13,7 +13,7 @@ import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Facts;
 import org.payledger.ledger.model.Leg;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Pairing;
 import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.Recorded;
@@ -58,8 +58,8 @@ public final class OldPayments {
         return reply instanceof Reply.Ok ? new Reply.Contradicted() : reply;
     }
 
-    Reply refund(Tracked payment, String id, Order.Refund order, List<Evidence> evidence) {
-        Fact fact = new Fact(Fact.Type.REFUND_SUCCEEDED, id, order.amount());
+    Reply refund(Tracked payment, String id, Operation.Refund operation, List<Evidence> evidence) {
+        Fact fact = new Fact(Fact.Type.REFUND_SUCCEEDED, id, operation.amount());
         PaymentTerms terms = PaymentTerms.of(payment.recorded());
         Facts facts = payment.known().facts();
         Fact known = facts.partOf(fact);
@@ -67,19 +67,19 @@ public final class OldPayments {
             return Reply.Refused.of(Refusal.Reason.REFUND_EXISTS);
         }
         Facts counted = payment.facts();
-        if (known == null && counted.parts().size() >= Order.Refund.MAX_PER_PAYMENT) {
+        if (known == null && counted.parts().size() >= Operation.Refund.MAX_PER_PAYMENT) {
             return Reply.Refused.of(Refusal.Reason.TOO_MANY_REFUNDS);
         }
         if (known == null
-                && (facts.status() == Facts.Status.FAILED || order.amount() > terms.amount() - counted.claimed())) {
+                && (facts.status() == Facts.Status.FAILED || operation.amount() > terms.amount() - counted.claimed())) {
             return Reply.Refused.of(Refusal.Reason.REFUND_EXCEEDS_PAYMENT);
         }
-        Pairing pairing = order.refund().isEmpty() && known == null && header.ageing.timed()
+        Pairing pairing = operation.refund().isEmpty() && known == null && header.ageing.timed()
                 ? payment.pairing().request(id)
                 : payment.pairing();
         return advance(payment, facts.join(fact), pairing,
                 account -> terms.splitOf(account.id()) < 0 ? Debit.FORCED : Debit.REFUND,
-                earlier -> new Cause.Refund(earlier, id, order.amount(), order.metadata()), evidence);
+                earlier -> new Cause.Refund(earlier, id, operation.amount(), operation.metadata()), evidence);
     }
 
     /** A payment's refunds and disputes in today's form. They add up to the money that it has now. */

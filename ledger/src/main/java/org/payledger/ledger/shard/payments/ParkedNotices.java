@@ -32,14 +32,14 @@ public final class ParkedNotices {
     /**
      * A key that has notices.
      *
-     * @param claimTime the time of the claim by which this shard executes the key, or 0 if it is not known to
+     * @param reservationTime the time of the reservation by which this shard executes the key, or 0 if it is not known to
      * @param since when those notices came that have no time of their own. Before version 5 none has, and a new one moves this
      * @param touched when anything last came, new or not, or left
      * @param first the number of the first notice that is left
      * @param next the number of the next notice, which is also how many have come
      * @param disputed whether one is about a dispute
      */
-    public record Queue(String key, long claimTime, long since, long touched, int first, int next, boolean disputed) {}
+    public record Queue(String key, long reservationTime, long since, long touched, int first, int next, boolean disputed) {}
 
     final WaitedFailures failures;
 
@@ -102,7 +102,7 @@ public final class ParkedNotices {
     }
 
     /** A notice that is here already keeps its time. */
-    void add(KeyHash key, ParkedPage page, long claimTime) {
+    void add(KeyHash key, ParkedPage page, long reservationTime) {
         Queue queue = get(key);
         if (queue == null) {
             if (page.notices().isEmpty()) return;
@@ -123,7 +123,7 @@ public final class ParkedNotices {
             disputed |= notice.isDispute();
         }
         long since = hasOwnTimes() || next == queue.next ? queue.since : Math.max(queue.since, page.since());
-        queues.put(queueKey(key), new Queue(queue.key, Math.max(queue.claimTime, claimTime), since, header.clock,
+        queues.put(queueKey(key), new Queue(queue.key, Math.max(queue.reservationTime, reservationTime), since, header.clock,
                 queue.first, next, disputed));
     }
 
@@ -161,7 +161,7 @@ public final class ParkedNotices {
             return true;
         }
         queues.put(queueKey(key),
-                new Queue(queue.key, queue.claimTime, queue.since, header.clock, first, queue.next, queue.disputed));
+                new Queue(queue.key, queue.reservationTime, queue.since, header.clock, first, queue.next, queue.disputed));
         return false;
     }
 

@@ -18,7 +18,7 @@ import org.payledger.ledger.model.IfShort;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Leg;
 import org.payledger.ledger.model.Notice;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.PaymentState;
 import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.PaymentTotals;
@@ -219,34 +219,34 @@ public final class Payments {
     }
 
     /** Unlike a fact, this may be refused: it must fit the payment and its merchants' funds. */
-    public Reply refund(Order.Refund order, KeyHash key, long claimTime, List<Evidence> evidence) {
-        Tracked tracked = journal.findPayment(order.payment());
+    public Reply refund(Operation.Refund operation, KeyHash key, long reservationTime, List<Evidence> evidence) {
+        Tracked tracked = journal.findPayment(operation.payment());
         if (tracked == null) return Reply.Refused.of(Refusal.Reason.PAYMENT_NOT_FOUND);
-        boolean named = !order.refund().isEmpty();
-        String id = named ? order.refund() : madeUpId(key.digest(), claimTime);
-        if (!header.follows(RuleVersion.V0_4)) return old.refund(tracked, id, order, evidence);
+        boolean named = !operation.refund().isEmpty();
+        String id = named ? operation.refund() : madeUpId(key.digest(), reservationTime);
+        if (!header.follows(RuleVersion.V0_4)) return old.refund(tracked, id, operation, evidence);
         Stored payment = load(tracked);
         if (header.allowance.putsOff(payment.mostWork())) return Reply.LATER;
         PaymentDraft draft = draft(payment);
         PaymentPart.Refund known = draft.refund(id);
         Binding before = payment.binding();
         boolean version7 = header.follows(RuleVersion.V0_7);
-        Reply released = unlessRefund(order, known, before.release(), payment.terms);
+        Reply released = unlessRefund(operation, known, before.release(), payment.terms);
         if (released != null) return released;
         // The processor's notice of a refund may come before the request for it.
-        if (known.asked() > 0 || (known.isReported() && !known.admits(order.amount())) || (!version7 && (known.failed()
+        if (known.asked() > 0 || (known.isReported() && !known.admits(operation.amount())) || (!version7 && (known.failed()
                 || known.tries().cancelled() || known.tries().failures().stream().anyMatch(before::counts)))) {
             return Reply.Refused.of(Refusal.Reason.REFUND_EXISTS);
         }
-        if (!known.isReported() && payment.state.requests() >= Order.Refund.MAX_PER_PAYMENT) {
+        if (!known.isReported() && payment.state.requests() >= Operation.Refund.MAX_PER_PAYMENT) {
             return Reply.Refused.of(Refusal.Reason.TOO_MANY_REFUNDS);
         }
         PaymentTerms terms = payment.terms;
-        int split = order.merchant() == null ? PaymentPart.Share.ALL : terms.splitOf(order.merchant());
-        if (order.merchant() != null && split < 0) return Reply.Refused.of(Refusal.Reason.REFUND_EXCEEDS_PAYMENT);
-        boolean ofOneAmongMany = order.merchant() != null && terms.splits().size() > 1;
+        int split = operation.merchant() == null ? PaymentPart.Share.ALL : terms.splitOf(operation.merchant());
+        if (operation.merchant() != null && split < 0) return Reply.Refused.of(Refusal.Reason.REFUND_EXCEEDS_PAYMENT);
+        boolean ofOneAmongMany = operation.merchant() != null && terms.splits().size() > 1;
         PaymentPart.Refund asked = draft.ask(id, named ? PaymentPart.Request.NAMED : PaymentPart.Request.MADE_UP,
-                order.amount(), ofOneAmongMany ? split : PaymentPart.Share.ALL);
+                operation.amount(), ofOneAmongMany ? split : PaymentPart.Share.ALL);
         List<Integer> tried = asked.attempts().stream().filter(before::counts).toList();
         // The processor has paid such a refund, so the request only says whose it is.
         boolean paid = version7 && tried.stream().anyMatch(asked::standsUnder);
@@ -263,7 +263,7 @@ public final class Payments {
         if (ofOneAmongMany) {
             // A notice that came first has been taken from all the splits already.
             Exact needed = moves && !paid
-                    ? Exact.valueOf(terms.undone(before.totals())[split] + order.amount())
+                    ? Exact.valueOf(terms.undone(before.totals())[split] + operation.amount())
                     : after.totals().deductions().naming(split);
             if (needed.compareTo(Exact.valueOf(terms.splits().get(split).amount())) > 0) {
                 return Reply.Refused.of(Refusal.Reason.REFUND_EXCEEDS_PAYMENT);
@@ -277,8 +277,8 @@ public final class Payments {
             // Earlier versions left a notice with such a request, once it stood in for one.
             if (moves && !tried.isEmpty() && !version7) return Reply.Refused.of(Refusal.Reason.REFUND_EXISTS);
         }
-        boolean makesNoDebt = order.ifShort() == IfShort.REFUSE;
-        boolean mayOwe = order.ifShort() == IfShort.OWE || (version7 && !tried.isEmpty() && !moves && !makesNoDebt);
+        boolean makesNoDebt = operation.ifShort() == IfShort.REFUSE;
+        boolean mayOwe = operation.ifShort() == IfShort.OWE || (version7 && !tried.isEmpty() && !moves && !makesNoDebt);
         Function<String, Debit> debits = account -> {
             if (mayOwe) return Debit.FORCED;
             if (terms.splitOf(account) >= 0) return Debit.REFUND;
@@ -286,26 +286,26 @@ public final class Payments {
             return makesNoDebt ? Debit.REFUND : Debit.FORCED;
         };
         Reply reply = advance(payment, draft, after, Baseline.BEFORE, debits.compose(Account::id),
-                (earlier, pending, belowZero) -> new Cause.Refund(earlier, id, order.amount(), order.metadata(),
+                (earlier, pending, belowZero) -> new Cause.Refund(earlier, id, operation.amount(), operation.metadata(),
                         pending,
-                        order.asFirstSent().ifShort(), order.merchant(), belowZero),
+                        operation.asFirstSent().ifShort(), operation.merchant(), belowZero),
                 evidence);
         if (mayOwe || (terms.splits().size() == 1 && !version7)) return reply;
-        return postings.turns.tried(new Rank(claimTime, key.digest().low()),
+        return postings.turns.tried(new Rank(reservationTime, key.digest().low()),
                 terms.change(before.totals(), after.totals()).stream()
                         .filter(leg -> debits.apply(leg.account()) != Debit.FORCED).toList(),
                 evidence, reply);
     }
 
     /** The answer to a request that may be only its charge's release, or else null. A refusal would lose its seller. */
-    private static @Nullable Reply unlessRefund(Order.Refund order, PaymentPart.Refund known, Release release,
+    private static @Nullable Reply unlessRefund(Operation.Refund operation, PaymentPart.Refund known, Release release,
             PaymentTerms terms) {
-        boolean fits = order.amount() == release.amount();
-        if (order.refund().isEmpty()) return fits ? new Reply.Refused(Refusal.MAY_BE_REPORTED, false) : null;
-        Release.Proof proof = release.proofOf(order.refund());
+        boolean fits = operation.amount() == release.amount();
+        if (operation.refund().isEmpty()) return fits ? new Reply.Refused(Refusal.MAY_BE_REPORTED, false) : null;
+        Release.Proof proof = release.proofOf(operation.refund());
         if (proof == null || known.isReported() || !known.labels().bearers().isEmpty()) return null;
         boolean inDoubt = proof == Release.Proof.NONE
-                || (proof == Release.Proof.BY_ITS_SECOND && order.merchant() != null && terms.splits().size() > 1);
+                || (proof == Release.Proof.BY_ITS_SECOND && operation.merchant() != null && terms.splits().size() > 1);
         if (!inDoubt) return Reply.Refused.of(Refusal.Reason.REFUND_EXISTS);
         return fits ? new Reply.MayBeRelease() : null;
     }
@@ -396,13 +396,13 @@ public final class Payments {
                 || applied instanceof Reply.Absent;
     }
 
-    /** How each id begins that is made up for a key's refund. The rest goes by its claim's time, which a mending may replace. */
+    /** How each id begins that is made up for a key's refund. The rest goes by its reservation's time, which a mending may replace. */
     public static String madeUpPrefix(Digest key) {
         return "re_" + HexFormat.of().toHexDigits(key.high());
     }
 
-    private static String madeUpId(Digest key, long claimTime) {
-        return madeUpPrefix(key) + HexFormat.of().toHexDigits(key.low() ^ claimTime);
+    private static String madeUpId(Digest key, long reservationTime) {
+        return madeUpPrefix(key) + HexFormat.of().toHexDigits(key.low() ^ reservationTime);
     }
 
     /** Most payments only ever get this one fact, which moves no money and needs no totals. */

@@ -33,10 +33,10 @@ public final class Fences {
 
     /**
      * @param latest the time of the latest fence, or of the latest arrival of slots, whose source may have had one
-     * @param everyClaimBefore earlier claims are fenced whatever their slot
+     * @param everyReservationBefore earlier reservations are fenced whatever their slot
      * @param password null while no forced quorum has touched the shard
      */
-    private record Stored(List<Fence> all, long latest, long everyClaimBefore, @Since(5) @Nullable Long password) {}
+    private record Stored(List<Fence> all, long latest, long everyReservationBefore, @Since(5) @Nullable Long password) {}
 
     private final Rows<Stored> rows;
     private final Header header;
@@ -54,7 +54,7 @@ public final class Fences {
 
     /** Whether the shard that a store belongs to has itself been forced, under cluster version 4 or later. */
     static boolean wasForced(Store store) {
-        return read(new Rows<>(store, Table.REGISTERS, Stored.class)).everyClaimBefore > 0;
+        return read(new Rows<>(store, Table.REGISTERS, Stored.class)).everyReservationBefore > 0;
     }
 
     static boolean existIn(StoreReader view) {
@@ -79,7 +79,7 @@ public final class Fences {
         Stream<Fence> all = Stream.concat(state.all.stream(),
                 Stream.ofNullable(open).map(doubt -> new Fence(doubt, header.clock)));
         return new Milestones.Older(header.follows(RuleVersion.V0_6), oldLossMicros, forcedQuorums,
-                state.everyClaimBefore,
+                state.everyReservationBefore,
                 all.map(fence -> new Milestones.Fence(fence.doubt.shard(), fence.doubt.forcedQuorums(),
                         fence.doubt.after(), fence.doubt.id(), keys.forgotten(fence.until))).toList(),
                 List.of(), false, 0);
@@ -127,19 +127,19 @@ public final class Fences {
         boolean isNew = state.all.stream().noneMatch(fence -> fence.doubt.equals(doubt));
         save(Stream.concat(
                 state.all.stream().filter(fence -> !fence.doubt.equals(doubt) && !keys.forgotten(fence.until)),
-                Stream.of(new Fence(doubt, header.clock))).toList(), state.everyClaimBefore);
+                Stream.of(new Fence(doubt, header.clock))).toList(), state.everyReservationBefore);
         if (isNew) changePassword(0);
         return Reply.OK;
     }
 
     /** What was on its way to a home follows it here, past the fences of its source. */
     void slotsArrived(Reply.Doubting source) {
-        save(state.all, state.everyClaimBefore);
+        save(state.all, state.everyReservationBefore);
         if (source.password() != null) changePassword(source.password());
     }
 
     /** This shard's own loss may have taken the fences of others, which will not put them up again. */
-    public void fenceEveryClaim() {
+    public void fenceEveryReservation() {
         if (header.follows(RuleVersion.V0_4)) save(state.all, header.clock);
     }
 
@@ -147,24 +147,24 @@ public final class Fences {
     void changePassword(long salt) {
         if (!header.follows(RuleVersion.V0_5)) return;
         long old = state.password == null ? 0 : state.password;
-        save(new Stored(state.all, state.latest, state.everyClaimBefore,
+        save(new Stored(state.all, state.latest, state.everyReservationBefore,
                 Hashes.mix(Hashes.mix(old + salt) + header.clock)));
         beginFrame();
     }
 
-    /** Whether the claim may have been lost, and the key claimed again. */
-    boolean stops(int slot, long claimTime) {
-        if (claimTime < state.everyClaimBefore) return true;
+    /** Whether the reservation may have been lost, and the key reserved again. */
+    boolean stops(int slot, long reservationTime) {
+        if (reservationTime < state.everyReservationBefore) return true;
         for (int i = 0; i < state.all.size(); i++) {
             Fence fence = state.all.get(i);
-            if (claimTime <= fence.until && fence.doubt.covers(slot, claimTime)) return true;
+            if (reservationTime <= fence.until && fence.doubt.covers(slot, reservationTime)) return true;
         }
         return false;
     }
 
-    /** Whether this shard had yet to recover its claims from a forced quorum of its own at a time. */
+    /** Whether this shard had yet to recover its reservations from a forced quorum of its own at a time. */
     boolean wasForcedAfter(long time) {
-        return time <= state.everyClaimBefore;
+        return time <= state.everyReservationBefore;
     }
 
     /** Whether another shard has put up a fence here after more forced quorums than these. */
@@ -173,15 +173,15 @@ public final class Fences {
                 .anyMatch(fence -> fence.doubt.shard() == shard && fence.doubt.forcedQuorums() > forcedQuorums);
     }
 
-    /** Where the search for a doubt's claims starts. A rival survivor may have parted from the shard's log earlier. */
+    /** Where the search for a doubt's reservations starts. A rival survivor may have parted from the shard's log earlier. */
     long searchAfter(Doubt doubt) {
         return doubts().stream()
                 .filter(rival -> rival.shard() == doubt.shard() && rival.forcedQuorums() >= doubt.forcedQuorums())
                 .mapToLong(Doubt::after).reduce(doubt.after(), Math::min);
     }
 
-    private void save(List<Fence> all, long everyClaimBefore) {
-        save(new Stored(all, header.clock, everyClaimBefore, state.password));
+    private void save(List<Fence> all, long everyReservationBefore) {
+        save(new Stored(all, header.clock, everyReservationBefore, state.password));
     }
 
     private void save(Stored next) {

@@ -7,7 +7,7 @@ import java.util.function.ObjLongConsumer;
 import java.util.stream.Collectors;
 import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.KeyHash;
-import org.payledger.ledger.protocol.Claim;
+import org.payledger.ledger.protocol.KeyReservation;
 import org.payledger.ledger.protocol.Deed;
 import org.payledger.ledger.protocol.NewRow;
 import org.payledger.ledger.protocol.Query;
@@ -39,14 +39,14 @@ public final class RivalResults {
         };
         byte[] from = query.cursor();
         if (from.length == 0) {
-            query.deeds().forEach(deed -> meet.accept(deed, decidedClaim(keys, deed.key())));
+            query.deeds().forEach(deed -> meet.accept(deed, decidedReservation(keys, deed.key())));
             from = RowKeys.result(query.after() + 1, new Digest(0, 0));
         }
-        Rows.Page<KeyResult> page = keys.results.page(from, key -> ImpliedClaims.claimTimeOf(key) <= query.until(),
+        Rows.Page<KeyResult> page = keys.results.page(from, key -> ImpliedReservations.reservationTimeOf(key) <= query.until(),
                 RESULTS_PER_PAGE);
         for (Rows.Row<KeyResult> row : page.rows()) {
             for (Deed deed : deeds.getOrDefault(RowKeys.digestOf(row.key()), List.of())) {
-                if (impliesItsClaim(row.value())) meet.accept(deed, ImpliedClaims.claimTimeOf(row.key()));
+                if (impliesItsReservation(row.value())) meet.accept(deed, ImpliedReservations.reservationTimeOf(row.key()));
             }
         }
         return new Reply.Rivalled(rivalled, page.next());
@@ -60,16 +60,16 @@ public final class RivalResults {
     }
 
     /**
-     * Whether a mending could rebuild a result's claim. If not, the result decides its key only on a shard that has the claim
+     * Whether a mending could rebuild a result's reservation. If not, the result decides its key only on a shard that has the reservation
      * too. Any other shard may have lost it, and rightly let the key be used again.
      */
-    public static boolean impliesItsClaim(KeyResult result) {
+    public static boolean impliesItsReservation(KeyResult result) {
         return !(result instanceof KeyResult.Refused refused) || refused.origin() != null;
     }
 
-    /** The time of the claim that the shard has for a key, if it has that claim's result too, and otherwise 0. */
-    public static long decidedClaim(KeyBook keys, KeyHash key) {
-        Claim claim = keys.claim(RowKeys.key(key));
-        return claim == null || keys.result(key, claim.time()) == null ? 0 : claim.time();
+    /** The time of the reservation that the shard has for a key, if it has that reservation's result too, and otherwise 0. */
+    public static long decidedReservation(KeyBook keys, KeyHash key) {
+        KeyReservation reservation = keys.reservation(RowKeys.key(key));
+        return reservation == null || keys.result(key, reservation.time()) == null ? 0 : reservation.time();
     }
 }

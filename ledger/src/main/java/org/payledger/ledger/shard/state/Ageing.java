@@ -148,7 +148,7 @@ public final class Ageing {
     }
 
     /**
-     * A shard's first gap is all the time before it was made. This fills that in from an older shard, whose claims would
+     * A shard's first gap is all the time before it was made. This fills that in from an older shard, whose reservations would
      * otherwise be kept here for a whole life more, long after their results.
      */
     public void inherit(List<Gap> older, long now) {

@@ -95,7 +95,7 @@ public final class Header {
         return RuleVersion.V0_4;
     }
 
-    /** A claim earlier than this time is forgotten, and may have left the store with its result. */
+    /** A reservation earlier than this time is forgotten, and may have left the store with its result. */
     public static long keyHorizon(StoreReader store, LedgerRules rules) {
         Tail tail = readTail(store);
         RuleVersion version = rulesOf(store.get(Table.REGISTERS, RowKeys.HEADER));

@@ -16,10 +16,10 @@ public interface Recovery {
      */
     int shardsKnown();
 
-    /** Whether the shard may lack claims, so that it neither makes nor shows one. */
+    /** Whether the shard may lack reservations, so that it neither makes nor shows one. */
     boolean inDoubt();
 
-    /** Whether the shard has recovered both its claims and its accounts. */
+    /** Whether the shard has recovered both its reservations and its accounts. */
     boolean isSound();
 
     /** Whether to put off whatever would spend, refuse or hand over on the strength of rows that may lack something. */
@@ -31,8 +31,8 @@ public interface Recovery {
     /** Answers for a slot's homes once they are sound. Until then one may lack parts, and so show a wrong balance. */
     Reply asSoundHome(int slot, Supplier<Reply> answer);
 
-    /** Whether the claim may have been lost, and the key claimed again. */
-    boolean isFenced(int slot, long claimTime);
+    /** Whether the reservation may have been lost, and the key reserved again. */
+    boolean isFenced(int slot, long reservationTime);
 
     /** Whether slots may have arrived, or a fence gone up, at or after a time. */
     boolean hasHadArrivalsSince(long time);

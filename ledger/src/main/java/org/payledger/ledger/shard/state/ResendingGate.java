@@ -1,7 +1,7 @@
 package org.payledger.ledger.shard.state;
 
 import org.payledger.ledger.model.IfShort;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.Register;
 import org.payledger.ledger.protocol.Reply;
@@ -9,7 +9,7 @@ import org.payledger.ledger.protocol.Resending;
 import org.payledger.ledger.store.Store;
 
 /**
- * After a restore or a forced quorum, an order with no result may have had one that was lost. Until an operator says that all
+ * After a restore or a forced quorum, an operation with no result may have had one that was lost. Until an operator says that all
  * such have been sent again, the shard puts off what could contradict a lost success for good.
  */
 public final class ResendingGate {
@@ -43,9 +43,9 @@ public final class ResendingGate {
         return header.follows(RuleVersion.V0_7) && Resending.isUnderWay(registers.get(Resending.REGISTER));
     }
 
-    /** Whether the order leaves its amount to the ledger, which may have chosen one before. */
-    public boolean needsAmount(Order order) {
-        return order instanceof Order.Transfer transfer && transfer.ifShort() == IfShort.MOVE_LESS
+    /** Whether the operation leaves its amount to the ledger, which may have chosen one before. */
+    public boolean needsAmount(Operation operation) {
+        return operation instanceof Operation.Transfer transfer && transfer.ifShort() == IfShort.MOVE_LESS
                 && transfer.exactly() == null && isUnderWay();
     }
 

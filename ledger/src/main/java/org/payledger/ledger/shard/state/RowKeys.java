@@ -64,7 +64,7 @@ public final class RowKeys {
     /** The first time of cluster version 8, if the shard had earlier records. */
     public static final byte[] SALES_SINCE = {'S'};
     public static final byte[] PENDING_FEES = {'S', 'p'};
-    public static final byte[] PASSED_CLAIMS = {'P'};
+    public static final byte[] PASSED_RESERVATIONS = {'P'};
     public static final byte[] WAITED_FAILURES = {'f'};
     static final byte[] FLOOR = {'V', 'f'};
     static final byte[] VOLUMES = {'V', 'v'};
@@ -122,12 +122,12 @@ public final class RowKeys {
     }
 
     /** The time comes first, so that a new key's result is known to be absent from every older file. */
-    public static byte[] result(long claimTime, Digest key) {
-        return result(new byte[RESULT_BYTES], claimTime, key.high(), key.low());
+    public static byte[] result(long reservationTime, Digest key) {
+        return result(new byte[RESULT_BYTES], reservationTime, key.high(), key.low());
     }
 
-    public static byte[] result(byte[] key, long claimTime, long high, long low) {
-        LONGS.set(key, 0, claimTime);
+    public static byte[] result(byte[] key, long reservationTime, long high, long low) {
+        LONGS.set(key, 0, reservationTime);
         return withDigest(key, Long.BYTES, high, low);
     }
 

@@ -1,7 +1,7 @@
 package org.payledger.ledger.shard.time;
 
 import java.util.concurrent.TimeUnit;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 
 /**
  * Counts of a shard's time that bound the real time from both sides. Only their differences mean anything, and none is
@@ -18,7 +18,7 @@ import org.payledger.ledger.model.Order;
  */
 public record HoldClock(long seen, long dated, long lead, long feared, long date, long surelyPast,
         boolean stopUnmeasured) {
-    private static final long LONGER_THAN_ANY_HOLD = TimeUnit.SECONDS.toMicros(Order.Hold.MAX_SECONDS);
+    private static final long LONGER_THAN_ANY_HOLD = TimeUnit.SECONDS.toMicros(Operation.Hold.MAX_SECONDS);
 
     /** The counts at a log entry of this ledger time. */
     public static HoldClock startingAt(long time, Dates dates) {

@@ -19,7 +19,7 @@ public record Horizons(Header header, OwnedSlots ownedSlots, Recovery recovery, 
     }
 
     /**
-     * A shard that has never had a slot has made no claim, and holds nothing back. One that has given all its slots away
+     * A shard that has never had a slot has made no reservation, and holds nothing back. One that has given all its slots away
      * still counts, since their target may have answered before it had them.
      */
     public Reply answer() {

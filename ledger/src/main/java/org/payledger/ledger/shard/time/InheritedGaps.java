@@ -10,7 +10,7 @@ import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
 
-/** Takes the {@link Gap}s of each shard whose claims arrive, so that a move makes none of them older. */
+/** Takes the {@link Gap}s of each shard whose reservations arrive, so that a move makes none of them older. */
 public final class InheritedGaps {
     private final Rows<Long> times;
     private final Header header;

@@ -8,7 +8,7 @@ import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.ClockTolerance;
-import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Gap;
 import org.payledger.ledger.protocol.Reply;
@@ -32,7 +32,7 @@ public final class OldClockJumps {
     private static final long TOLERANCE_MICROS = ClockJumps.TOLERANCE_MICROS;
     /** As for a leader's stopwatch, so that one monotonic clock that has jumped ages no hold by more. */
     private static final long LONGEST_WITNESSED_MICROS = TimeUnit.MINUTES.toMicros(1);
-    private static final long LONGEST_HOLD_MICROS = TimeUnit.SECONDS.toMicros(Order.Hold.MAX_SECONDS);
+    private static final long LONGEST_HOLD_MICROS = TimeUnit.SECONDS.toMicros(Operation.Hold.MAX_SECONDS);
 
     public final Slowing slowing;
     public final Witnessed witnessed;

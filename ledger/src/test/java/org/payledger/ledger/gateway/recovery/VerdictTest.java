@@ -12,30 +12,30 @@ import org.payledger.ledger.protocol.Milestones.Duty;
 import org.payledger.ledger.protocol.Move;
 import org.payledger.ledger.protocol.Reply.MoveHistory;
 
-/** Where copies from two sides of a forced quorum are ordered together, the one from the side that was given up is declined. */
+/** Where copies from two sides of a forced quorum are given force requests together, the one from the side that was given up is declined. */
 final class VerdictTest {
-    private static final List<Forcing> FIRST_ORDERS = List.of(new Forcing(0, 10, true), new Forcing(1, 11, true));
+    private static final List<Forcing> FIRST_FORCE_REQUESTS = List.of(new Forcing(0, 10, true), new Forcing(1, 11, true));
     private static final List<Forcing> RIVAL_ORDERS = List.of(new Forcing(0, 20, true), new Forcing(1, 21, true));
     private static final List<Handover> HANDOVER = List.of(new Handover(new Move(0, 8, 0, 1, 5), 7));
 
     @Test
     void aCopyThatALeaderRulesOutIsDeclinedBeforeOneThatOnlyItContradicts() {
         List<Forcing> olderByDate = List.of(new Forcing(0, 1, true), new Forcing(1, 2, true));
-        assertThat(declined(answer(0, true, olderByDate, List.of()), answer(1, true, FIRST_ORDERS, List.of()),
+        assertThat(declined(answer(0, true, olderByDate, List.of()), answer(1, true, FIRST_FORCE_REQUESTS, List.of()),
                 answer(2, false, olderByDate, List.of()))).isEqualTo(1);
     }
 
     @Test
-    void ofTwoRivalsTheOneThatMissedTheLaterOrderIsDeclined() {
-        assertThat(declined(answer(0, true, RIVAL_ORDERS, List.of()), answer(1, true, FIRST_ORDERS, List.of())))
+    void ofTwoRivalsTheOneThatMissedTheLaterForceRequestIsDeclined() {
+        assertThat(declined(answer(0, true, RIVAL_ORDERS, List.of()), answer(1, true, FIRST_FORCE_REQUESTS, List.of())))
                 .isEqualTo(1);
-        assertThat(declined(answer(0, true, FIRST_ORDERS, List.of()), answer(1, true, RIVAL_ORDERS, List.of())))
+        assertThat(declined(answer(0, true, FIRST_FORCE_REQUESTS, List.of()), answer(1, true, RIVAL_ORDERS, List.of())))
                 .isEqualTo(0);
     }
 
     @Test
     void aSurvivorIsNotDeclinedForAHandoverThatOnlyTheNodesWhichItGaveUpRemember() {
-        assertThat(declined(answer(0, true, FIRST_ORDERS, List.of()), answer(1, true, List.of(), HANDOVER)))
+        assertThat(declined(answer(0, true, FIRST_FORCE_REQUESTS, List.of()), answer(1, true, List.of(), HANDOVER)))
                 .isEqualTo(1);
     }
 

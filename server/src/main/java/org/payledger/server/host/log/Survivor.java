@@ -10,9 +10,9 @@ import org.payledger.ledger.protocol.Tail;
 import org.payledger.ledger.shard.TailRehearsal;
 import org.payledger.runtime.Loop;
 
-/** A replica that has been ordered to force its shard's quorum, as the check of that order needs it. Any loop may call it. */
+/** A replica that has been asked to force its shard's quorum, as the check of that force request needs it. Any loop may call it. */
 public final class Survivor {
-    /** Checks the orders of a node's replicas. */
+    /** Checks the force requests of a node's replicas. */
     @FunctionalInterface
     public interface Examiner {
         Examination examine(Survivor survivor);
@@ -32,14 +32,14 @@ public final class Survivor {
     private final CompletableFuture<Tail> tail;
 
     /** It is made on the replica's loop, while the entries are the next to be applied. */
-    public Survivor(Loop loop, ShardState state, List<Long> orders, List<ByteBuffer> unapplied, Scribe scribe) {
+    public Survivor(Loop loop, ShardState state, List<Long> forceRequests, List<ByteBuffer> unapplied, Scribe scribe) {
         this.loop = loop;
         this.state = state;
         this.scribe = scribe;
         entries = unapplied.stream().map(Batch::decode).toList();
         tail = state.onView(shard -> TailRehearsal.of(shard,
                 entries.stream().map(batch -> new TailRehearsal.Entry(batch::beginOn, batch.calls())).toList(),
-                orders));
+                forceRequests));
     }
 
     public CompletableFuture<Tail> tail() {

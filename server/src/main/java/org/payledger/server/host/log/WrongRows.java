@@ -58,7 +58,7 @@ public final class WrongRows {
         return findings.get();
     }
 
-    /** Adds the claim and the result of {@linkplain #keyOf a key}. Scans still pass them, since a mending must end. */
+    /** Adds the reservation and the result of {@linkplain #keyOf a key}. Scans still pass them, since a mending must end. */
     public void addKey(long key) {
         if (!doubtsEveryKey() && keys.add(key)) findings.incrementAndGet();
     }

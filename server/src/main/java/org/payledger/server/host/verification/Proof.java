@@ -162,7 +162,7 @@ public final class Proof implements ReplyVerifier.Fallback, FullCheck.Owner {
         if (!isConfirmed() || replica.status().members().size() == 1) await();
     }
 
-    /** Checks the memory while an order to force the quorum is weighed, so that the first answer need not wait for that. */
+    /** Checks the memory while a request to force the quorum is weighed, so that the first answer need not wait for that. */
     public void checkMemoryEarly() {
         if (freshEarlyCheck() != null) return;
         Integrity integrity = state.integrity();

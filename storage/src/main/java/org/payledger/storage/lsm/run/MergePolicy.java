@@ -20,7 +20,7 @@ public final class MergePolicy {
 
     /** Runs below this size count as equal, as merging them costs next to nothing. */
     private static final long SMALL_BYTES = 64 << 10;
-    /** Heavy writing flushes claims in runs between these sizes. They wait longer, as a merge costs more than their filters. */
+    /** Heavy writing flushes reservations in runs between these sizes. They wait longer, as a merge costs more than their filters. */
     private static final long LARGE_BYTES = 6 << 20;
     private static final long HUGE_BYTES = 8 * LARGE_BYTES;
 

@@ -13,7 +13,7 @@ public final class Probe {
      * @param prefixBits the bits of a tag that only the key's prefix decides
      */
     public record Placing(Hasher64 hasher, long secret, int prefixBits) {
-        /** These choose a page of the index, so the results of one moment's claims share theirs. */
+        /** These choose a page of the index, so the results of one moment's reservations share theirs. */
         private static final int PAGE_BITS = -1 << 20;
 
         public static Placing of(Shape shape, long secret) {

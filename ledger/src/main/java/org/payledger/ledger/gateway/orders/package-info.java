@@ -1,4 +1,0 @@
-/**
- * Takes a keyed request to its key's shard, and then to the shard that its claim names. Any step may be repeated.
- */
-package org.payledger.ledger.gateway.orders;

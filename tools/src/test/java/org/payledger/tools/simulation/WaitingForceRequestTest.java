@@ -1,0 +1,80 @@
+package org.payledger.tools.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.payledger.consensus.ForceRequest;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.server.shipping.ArchiveTerms;
+import org.payledger.testkit.KnownIssue;
+
+/** What may change while a request to force a quorum waits for another shard's. */
+final class WaitingForceRequestTest {
+    @Test
+    void aSurvivorThatReturnsMeanwhileKeepsWhatTheArchiveLacks() throws IOException {
+        try (var archive = new ArchiveScript(Plan.calm(3, 3, 2))) {
+            Script script = archive.script;
+            int shard = archive.cluster.map().slots().shardOf(SlotMap.slotOf("ann"));
+            archive.depositAndShip();
+            script.kill(1, 2);
+            script.forceWithMap(0, 0, 1);
+            archive.depositAndShip();
+            archive.bucket.failing.put(0, 1.0);
+            archive.deposit();
+            archive.cluster.machine(0).losePower();
+            archive.bucket.failing.clear();
+
+            script.start(1);
+            script.runFor(2);
+            archive.fetchCopy(1, shard);
+            script.requestForceWithMap(1, shard);
+            script.runFor(15);
+            assertThat(script.problem(1, shard)).contains(ForceRequest.WAITS);
+            script.start(0);
+            script.requestForceWithMap(0, 1 - shard);
+            script.runFor(15);
+            String problem = script.problem(1, shard);
+            script.requestForceWithMap(0, shard);
+
+            assertThat(script.balance("ann")).isEqualTo(3);
+            assertThat(problem).contains(ForceRequest.DECLINED, "node 0 has more of its log");
+        }
+    }
+
+    /** The first force request is obeyed beside what the second copy held then, and the archive has moves of slots that both lacked. */
+    @Test
+    @KnownIssue(symptom = "the force request is obeyed.*runs without")
+    void aForceRequestThatWasCountedOnWithoutTheArchiveCanBeRepeatedWithIt() throws IOException {
+        try (var archive = new ArchiveScript(Plan.calm())) {
+            Script script = archive.script;
+            Cluster cluster = archive.cluster;
+            script.addACell();
+            script.awaitWell();
+            script.change(0, map -> map.withShards(2));
+            cluster.demand("the first move", () -> cluster.map().slots().shards() == 2);
+            script.kill(0, 3);
+            cluster.demand("the other moves", () -> cluster.map().areSlotsEven());
+            archive.depositAndShip();
+            script.kill(1, 2, 4, 5);
+            script.start(0, 3);
+
+            script.terms = ArchiveTerms.WITHOUT;
+            script.requestForceWithMap(0, 0);
+            script.requestForceWithMap(3, 1);
+            cluster.demand("one forced quorum", () -> wasForced(cluster, 0) || wasForced(cluster, 1));
+            int late = wasForced(cluster, 0) ? 1 : 0;
+            script.kill(3 * late);
+            script.start(3 * late);
+            script.runFor(8);
+
+            script.prefer(null);
+            archive.fetchCopy(3 * late, late);
+            script.forceWithMap(3 * late, late);
+        }
+    }
+
+    private static boolean wasForced(Cluster cluster, int shard) {
+        return cluster.lineages.logOf(new Holder(3 * shard, shard)).lineage().forcedQuorums() > 0;
+    }
+}
