@@ -30,7 +30,7 @@ import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Register;
-import org.payledger.ledger.model.Sequel;
+import org.payledger.ledger.model.tracking.Sequel;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.Transaction;
 import org.payledger.ledger.model.TransactionId;

@@ -68,8 +68,8 @@ final class ArchitectureTest {
     @Test
     void shardsAndGatewaysShareOnlyTheProtocol() {
         layeredArchitecture().consideringOnlyDependenciesInLayers()
-                .layer("codec").definedBy("..codec").layer("model").definedBy("..model")
-                .layer("protocol").definedBy("..protocol").layer("store").definedBy("..store")
+                .layer("codec").definedBy("..codec").layer("model").definedBy("..model..")
+                .layer("protocol").definedBy("..protocol..").layer("store").definedBy("..store")
                 .layer("shard").definedBy("..shard..").layer("gateway").definedBy("..gateway..")
                 .whereLayer("codec").mayNotAccessAnyLayer()
                 .whereLayer("model").mayOnlyAccessLayers("codec")

@@ -27,11 +27,11 @@ final class ArchitectureTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             # A payment's path is one-way: http, api, the ledger's gateway, routing, host.
-            server.fairness      | ledger.model
+            server.fairness      | ledger.model..
             server.http          | server.fairness ledger.gateway.. runtime
-            server.auth          | server.http server.registers ledger.gateway.. ledger.model codec storage.files runtime
-            server.registers     | ledger.gateway.. ledger.model
-            server.api           | server.fairness server.http server.auth ledger.gateway.. ledger.model net
+            server.auth          | server.http server.registers ledger.gateway.. ledger.model.. codec storage.files runtime
+            server.registers     | ledger.gateway.. ledger.model..
+            server.api           | server.fairness server.http server.auth ledger.gateway.. ledger.model.. net
             server.routing       | server.host.. ledger.gateway.. codec net runtime
             server.host..        | server.config ledger.. codec consensus runtime storage storage.files
             server.host.time     | ledger.. codec runtime storage.files
@@ -40,7 +40,7 @@ final class ArchitectureTest {
             server.host.reads    | server.host.log server.host.verification ledger.. codec consensus runtime storage
             # The archive is read and restored with no node, and no part of a payment's path may use it.
             server.objects       | storage.files
-            server.volumes       | server.objects ledger.model ledger.protocol codec
+            server.volumes       | server.objects ledger.model.. ledger.protocol.. codec
             server.archive       | server.objects server.volumes server.api server.auth server.host.log ledger.. codec consensus storage..
             # What the processor expects must not come from the code that it checks.
             tools.processor.model | tools.processor.model
@@ -74,7 +74,7 @@ final class ArchitectureTest {
     @Test
     void aNodeHasNoThreadClockOrChanceOfItsOwn() {
         noClasses().that()
-                .resideInAnyPackage("..server.node", "..server.host..", "..server.routing", "..server.cluster",
+                .resideInAnyPackage("..server.node", "..server.host..", "..server.routing", "..server.cluster..",
                         "..server.shipping", "..server.archive", "..server.volumes")
                 .should().dependOnClassesThat()
                 .belongToAnyOf(Thread.class, Executors.class, ThreadLocalRandom.class, LockSupport.class)
@@ -87,7 +87,7 @@ final class ArchitectureTest {
     @Test
     void onlyAHostTheAuditTheArchiveAndTheImporterSeeInsideAShard() {
         noClasses().that()
-                .resideOutsideOfPackages("..server.host..", "..server.audit", "..server.backup", "..server.process",
+                .resideOutsideOfPackages("..server.host..", "..server.audit..", "..server.backup", "..server.process",
                         "..server.archive", "..server.shipping", "..tools.importer")
                 .should().dependOnClassesThat().resideInAnyPackage("..ledger.shard..", "..ledger.store").check(CODE);
     }

@@ -16,7 +16,7 @@ import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.payledger.server.auth.Secrets;
-import org.payledger.server.cluster.JoinRoutes.Welcome;
+import org.payledger.server.cluster.api.JoinRoutes.Welcome;
 import org.payledger.server.config.ConfigFiles;
 import org.payledger.server.config.NodeDirectory;
 import org.payledger.server.host.log.ClusterVersions;

@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.payledger.server.cluster.Absentees;
 import org.payledger.server.cluster.ClusterMap;
-import org.payledger.server.cluster.JoinRoutes.Welcome;
+import org.payledger.server.cluster.api.JoinRoutes.Welcome;
 import org.payledger.server.config.ConfigFiles;
 import org.payledger.server.config.NodeDirectory;
 import org.payledger.server.objects.Location;

@@ -15,7 +15,7 @@ import org.payledger.client.LedgerClient;
 import org.payledger.client.LedgerException;
 import org.payledger.net.Address;
 import org.payledger.server.cluster.ClusterMap;
-import org.payledger.server.cluster.JoinRoutes.Welcome;
+import org.payledger.server.cluster.api.JoinRoutes.Welcome;
 import org.payledger.server.cluster.Maps;
 import org.payledger.server.cluster.Member;
 import org.payledger.server.config.ConfigFiles;

@@ -5,7 +5,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.payledger.server.archive.ArchiveSettings;
 import org.payledger.server.cluster.ClusterMap;
-import org.payledger.server.cluster.RegionStatus;
+import org.payledger.server.cluster.api.RegionStatus;
 import org.payledger.tools.cli.CommandFailure;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;

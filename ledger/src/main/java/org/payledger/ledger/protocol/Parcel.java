@@ -40,7 +40,7 @@ public sealed interface Parcel {
     @Tag(23)
     @Since(6)
     record OfPackedUses(byte[] key, long period, long packedTime, UseFilter filter) implements Parcel {
-        static final int LEAST_KEY_BYTES = 11;
+        public static final int LEAST_KEY_BYTES = 11;
     }
 
     /** That {@link Resending} is under way, which a shard that is newer than the loss has not heard. */

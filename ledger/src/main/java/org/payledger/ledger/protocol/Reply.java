@@ -21,7 +21,7 @@ import org.payledger.ledger.model.Register;
 import org.payledger.ledger.model.ShardStatus;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.Total;
-import org.payledger.ledger.model.Tracked;
+import org.payledger.ledger.model.tracking.Tracked;
 import org.payledger.ledger.model.Transaction;
 import org.payledger.ledger.model.Turnover;
 

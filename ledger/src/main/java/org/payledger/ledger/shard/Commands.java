@@ -17,7 +17,7 @@ import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Doubt;
 import org.payledger.ledger.protocol.Evidence;
 import org.payledger.ledger.protocol.Frames;
-import org.payledger.ledger.protocol.KeyedCommand;
+import org.payledger.ledger.protocol.flat.KeyedCommand;
 import org.payledger.ledger.protocol.Link;
 import org.payledger.ledger.protocol.Move;
 import org.payledger.ledger.protocol.Referral;

@@ -12,7 +12,7 @@ import org.payledger.ledger.model.ShardStatus;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Forcing;
-import org.payledger.ledger.protocol.FrameCheck;
+import org.payledger.ledger.protocol.flat.FrameCheck;
 import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.Milestones;
 import org.payledger.ledger.protocol.Reply;

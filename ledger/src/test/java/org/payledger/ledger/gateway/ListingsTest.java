@@ -16,7 +16,7 @@ import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Recorded;
-import org.payledger.ledger.model.Tracked;
+import org.payledger.ledger.model.tracking.Tracked;
 import org.payledger.ledger.simulation.World;
 
 final class ListingsTest extends LedgerScript {

@@ -13,7 +13,7 @@ import org.payledger.ledger.gateway.notices.Delivery;
 import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Recorded;
-import org.payledger.ledger.model.Tracked;
+import org.payledger.ledger.model.tracking.Tracked;
 import org.payledger.ledger.shard.state.RuleVersion;
 
 /** A fact's work does not grow with the facts before it, also where release 0.3.0 stored those. */

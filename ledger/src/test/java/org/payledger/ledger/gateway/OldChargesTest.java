@@ -9,7 +9,7 @@ import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SearchBy;
-import org.payledger.ledger.model.Tracked;
+import org.payledger.ledger.model.tracking.Tracked;
 import org.payledger.ledger.shard.state.RuleVersion;
 
 /** Charges that were reported before cluster version 6, which indexed none. */

@@ -17,7 +17,7 @@ import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Release;
 import org.payledger.ledger.model.SearchBy;
-import org.payledger.ledger.model.Tracked;
+import org.payledger.ledger.model.tracking.Tracked;
 import org.payledger.ledger.shard.state.RuleVersion;
 
 /** What the walk after an upgrade from cluster version 6 does for the refunds that came before it. */

@@ -17,7 +17,7 @@ import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
-import org.payledger.ledger.model.Sequel;
+import org.payledger.ledger.model.tracking.Sequel;
 import org.payledger.ledger.model.TransactionId;
 
 final class OperationsTest extends LedgerScript {

@@ -20,7 +20,7 @@ import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SearchBy;
 import org.payledger.ledger.model.Split;
-import org.payledger.ledger.model.Tracked;
+import org.payledger.ledger.model.tracking.Tracked;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.state.RuleVersion;

@@ -22,7 +22,7 @@ import org.payledger.ledger.model.IfShort;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
-import org.payledger.ledger.model.PaymentView;
+import org.payledger.ledger.model.tracking.PaymentView;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.Split;

@@ -14,7 +14,7 @@ import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
-import org.payledger.ledger.model.Tracked;
+import org.payledger.ledger.model.tracking.Tracked;
 
 /** The largest requests that the API allows must not make a reply that the network refuses, or a row without bound. */
 final class SizesTest extends LedgerScript {

@@ -15,7 +15,7 @@ import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.Split;
-import org.payledger.ledger.model.Tracked;
+import org.payledger.ledger.model.tracking.Tracked;
 
 /** Payments to several merchants. */
 final class SplitsTest extends CardScript {

@@ -2,6 +2,7 @@ package org.payledger.ledger.protocol;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.payledger.ledger.protocol.flat.FrameCheck;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -31,7 +31,7 @@ import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.Transaction;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.protocol.Command;
-import org.payledger.ledger.protocol.FrameCheck;
+import org.payledger.ledger.protocol.flat.FrameCheck;
 import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.Outline;
 import org.payledger.ledger.protocol.Query;

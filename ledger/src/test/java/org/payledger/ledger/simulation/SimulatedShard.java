@@ -17,7 +17,7 @@ import org.payledger.ledger.gateway.calls.ShardPort;
 import org.payledger.ledger.gateway.janitor.Janitor;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Command;
-import org.payledger.ledger.protocol.FrameCheck;
+import org.payledger.ledger.protocol.flat.FrameCheck;
 import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.Tail;
 import org.payledger.ledger.shard.Shard;

@@ -1,5 +1,12 @@
 package org.payledger.server.audit;
 
+import org.payledger.server.audit.findings.AuditStatus;
+import org.payledger.server.audit.findings.Finding;
+import org.payledger.server.audit.findings.Findings;
+import org.payledger.server.audit.findings.KeptFindings;
+import org.payledger.server.audit.findings.LoggedFindings;
+import org.payledger.server.audit.findings.Unchecked;
+import org.payledger.server.audit.pace.RoundPace;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.UncheckedIOException;

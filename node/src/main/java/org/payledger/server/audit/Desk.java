@@ -1,5 +1,8 @@
 package org.payledger.server.audit;
 
+import org.payledger.server.audit.findings.Finding;
+import org.payledger.server.audit.findings.Findings;
+import org.payledger.server.audit.findings.Unchecked;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.EnumSet;

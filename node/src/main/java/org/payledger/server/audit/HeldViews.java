@@ -1,5 +1,6 @@
 package org.payledger.server.audit;
 
+import org.payledger.server.audit.findings.Unchecked;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;

@@ -1,5 +1,9 @@
 package org.payledger.server.audit;
 
+import org.payledger.server.audit.findings.Finding;
+import org.payledger.server.audit.findings.Findings;
+import org.payledger.server.audit.findings.Unchecked;
+import org.payledger.server.audit.pace.Courtesy;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;

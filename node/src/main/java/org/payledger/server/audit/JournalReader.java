@@ -3,6 +3,8 @@ package org.payledger.server.audit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import org.payledger.server.audit.findings.Finding;
+import org.payledger.server.audit.findings.Findings;
 import java.math.BigInteger;
 import java.security.MessageDigest;
 import java.util.ArrayList;

@@ -1,5 +1,7 @@
 package org.payledger.server.audit;
 
+import org.payledger.server.audit.findings.Finding;
+import org.payledger.server.audit.findings.Findings;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Codec;

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import org.payledger.server.audit.findings.Unchecked;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -1,5 +1,6 @@
 package org.payledger.server.audit;
 
+import org.payledger.server.audit.findings.Finding;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Since;

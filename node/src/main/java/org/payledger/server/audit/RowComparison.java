@@ -2,6 +2,8 @@ package org.payledger.server.audit;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import org.payledger.server.audit.findings.Finding;
+import org.payledger.server.audit.findings.Findings;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;

@@ -1,5 +1,6 @@
 package org.payledger.server.audit;
 
+import org.payledger.server.audit.findings.Findings;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;

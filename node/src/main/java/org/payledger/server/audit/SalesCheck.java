@@ -2,6 +2,8 @@ package org.payledger.server.audit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import org.payledger.server.audit.findings.Finding;
+import org.payledger.server.audit.findings.Findings;
 import java.security.SecureRandom;
 import java.util.BitSet;
 import java.util.HashMap;

@@ -1,5 +1,7 @@
 package org.payledger.server.audit;
 
+import org.payledger.server.audit.findings.Finding;
+import org.payledger.server.audit.findings.Findings;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -8,7 +10,7 @@ import org.payledger.codec.MalformedException;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Recorded;
-import org.payledger.ledger.model.Sequel;
+import org.payledger.ledger.model.tracking.Sequel;
 import org.payledger.ledger.shard.accounts.AccountRow;
 import org.payledger.ledger.shard.state.Evicted;
 import org.payledger.ledger.shard.state.RowKeys;

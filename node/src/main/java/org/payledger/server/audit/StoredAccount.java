@@ -2,6 +2,7 @@ package org.payledger.server.audit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import org.payledger.server.audit.findings.Findings;
 import org.payledger.codec.Codec;
 import org.payledger.codec.Decoder;
 import org.payledger.codec.Exact;

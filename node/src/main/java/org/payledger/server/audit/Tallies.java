@@ -2,6 +2,8 @@ package org.payledger.server.audit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import org.payledger.server.audit.findings.Finding;
+import org.payledger.server.audit.findings.Findings;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;

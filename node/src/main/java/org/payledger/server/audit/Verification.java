@@ -1,5 +1,7 @@
 package org.payledger.server.audit;
 
+import org.payledger.server.audit.findings.Finding;
+import org.payledger.server.audit.findings.Unchecked;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -1,5 +1,8 @@
 package org.payledger.server.audit;
 
+import org.payledger.server.audit.findings.Finding;
+import org.payledger.server.audit.findings.Findings;
+import org.payledger.server.audit.findings.Unchecked;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;

@@ -23,7 +23,7 @@ public final class Census {
         this.own = own;
     }
 
-    NodeReport own() {
+    public NodeReport own() {
         return own.get();
     }
 

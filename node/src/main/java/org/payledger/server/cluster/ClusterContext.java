@@ -11,7 +11,7 @@ import org.payledger.runtime.Loop;
  */
 public record ClusterContext(int self, Loop loop, Maps maps, MapRegister register, Gossip gossip,
         Duration rebuildAfter) {
-    ClusterMap map() {
+    public ClusterMap map() {
         return maps.current();
     }
 }

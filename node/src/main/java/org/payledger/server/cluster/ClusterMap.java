@@ -205,7 +205,7 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
     }
 
     /** Whether a shard owns slots, or is being given some. */
-    boolean hasSlots(int shard) {
+    public boolean hasSlots(int shard) {
         return SlotMove.counts(slots, placements.size())[shard] > 0 || (moving != null && moving.target() == shard);
     }
 
@@ -353,7 +353,7 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
      * its dead held, and an outage of the zone would heap every shard on its last few nodes. Nor may the rebuilding give one zone
      * a shard's majority, which could then acknowledge payments alone.
      */
-    ClusterMap dead(int node) {
+    public ClusterMap dead(int node) {
         return mayGiveUp(node) ? Planner.plan(with(member(node).with(State.DEAD))) : this;
     }
 
@@ -451,7 +451,7 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
                 && isListed(member)).toList();
     }
 
-    boolean hasActiveNodeIn(String zone) {
+    public boolean hasActiveNodeIn(String zone) {
         return active().stream().anyMatch(node -> node.zone().equals(zone));
     }
 
@@ -465,18 +465,18 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
                 archive, next);
     }
 
-    ClusterMap with(int shard, Placement placement) {
+    public ClusterMap with(int shard, Placement placement) {
         var next = new ArrayList<>(placements);
         next.set(shard, placement);
         return with(members, next);
     }
 
-    ClusterMap with(SlotMap nextSlots, @Nullable SlotMove nextMove) {
+    public ClusterMap with(SlotMap nextSlots, @Nullable SlotMove nextMove) {
         return new ClusterMap(format, cluster, version, replicas, rules, genesis, nextSlots, nextMove, members,
                 placements, archive, regions);
     }
 
-    ClusterMap with(List<Member> nextMembers, List<Placement> nextPlacements) {
+    public ClusterMap with(List<Member> nextMembers, List<Placement> nextPlacements) {
         return new ClusterMap(format, cluster, version, replicas, rules, genesis, slots, moving, nextMembers,
                 nextPlacements, archive, regions);
     }
@@ -506,7 +506,7 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
         return Era.of(version);
     }
 
-    ClusterMap with(Member member) {
+    public ClusterMap with(Member member) {
         var next = new ArrayList<>(members);
         next.set(member.id(), member);
         return with(next, placements);

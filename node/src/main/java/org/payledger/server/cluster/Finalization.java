@@ -19,7 +19,7 @@ public final class Finalization {
     private Finalization() {}
 
     /** What is left of an upgrade that has begun, as sentences for an operator. */
-    static List<String> toDo(ClusterMap map, List<NodeReport> reports, List<ShardStatus> shards) {
+    public static List<String> toDo(ClusterMap map, List<NodeReport> reports, List<ShardStatus> shards) {
         long left = shards.stream().map(ShardStatus::recordsToBackfill).filter(Objects::nonNull).reduce(0L, Long::sum);
         if (left > FEW_RECORDS) {
             return List.of("Wait while the shards go through " + left + " more records from before version 5."

@@ -32,7 +32,7 @@ public final class FirstShardTrouble implements Supplier<CompletableFuture<Strin
         return latest;
     }
 
-    static String describe(ClusterMap map, List<NodeReport> reports) {
+    public static String describe(ClusterMap map, List<NodeReport> reports) {
         var text = new StringBuilder("That shard is on the nodes " + map.holdersOf(0).stream().sorted().toList());
         for (int node : map.holdersOf(0)) {
             if (reports.stream().noneMatch(report -> report.node() == node))

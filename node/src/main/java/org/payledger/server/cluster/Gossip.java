@@ -165,7 +165,7 @@ public final class Gossip {
     }
 
     /** The {@link #agreedMicros}, or else throws {@link Unavailable}. */
-    long requireMicros() {
+    public long requireMicros() {
         return agreedMicros().orElseThrow(Gossip::clocksDisagree);
     }
 
@@ -181,7 +181,7 @@ public final class Gossip {
     }
 
     /** Whether a time has passed. Throws {@link Unavailable} if a clock that may be wrong would decide. */
-    boolean hasPassed(long micros) {
+    public boolean hasPassed(long micros) {
         boolean passed = requireMicros() > micros;
         if (LongStream.concat(LongStream.of(requireDateMicros()), LongStream.of(tooFewClocks()))
                 .anyMatch(other -> (other > micros) != passed)) {

@@ -38,7 +38,7 @@ public final class HeapRoom {
      *
      * @throws IllegalArgumentException with a message for the operator
      */
-    static ClusterMap checked(ClusterMap map, ClusterMap next, List<NodeReport> reports) {
+    public static ClusterMap checked(ClusterMap map, ClusterMap next, List<NodeReport> reports) {
         Integer least = reports.stream().map(NodeReport::replicaRoom).filter(Objects::nonNull).min(Integer::compare)
                 .orElse(null);
         for (Member member : next.active()) {

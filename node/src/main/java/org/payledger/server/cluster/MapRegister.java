@@ -25,7 +25,7 @@ public final class MapRegister {
     /** @param next the changed map, encoded; null if the change made no difference */
     private record Proposal(ClusterMap old, byte @Nullable [] next, boolean differs) {}
 
-    final BackgroundGateway gateway;
+    public final BackgroundGateway gateway;
     private final Loop loop;
     private final Maps maps;
     /** A restored ledger holds the register of the cluster that it came from, so each cluster has its own. */

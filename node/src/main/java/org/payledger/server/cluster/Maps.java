@@ -186,7 +186,7 @@ public final class Maps {
     }
 
     /** Whether this node's forced quorum still waits for the {@link MapRecovery}, so that the map must not change. */
-    boolean isRecovering() {
+    public boolean isRecovering() {
         return isRegisterOverruled() && recoveredAfter != forceRequest.getAsLong();
     }
 

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Since;
 import org.payledger.consensus.ReplicaStatus.Phase;
 import org.payledger.server.archive.ArchiveReport;
-import org.payledger.server.audit.AuditStatus;
+import org.payledger.server.audit.findings.AuditStatus;
 import org.payledger.server.host.log.ClusterVersions;
 
 /**
@@ -111,28 +111,28 @@ public record NodeReport(int node, String version, ClusterVersions supports, boo
                     requireNonNullElse(problem, UNCOMPARED), voters, forcedQuorums, deactivated, unheard);
         }
 
-        boolean awaitsComparison() {
+        public boolean awaitsComparison() {
             return UNCOMPARED.equals(problem);
         }
 
-        boolean waitsForArchive() {
+        public boolean waitsForArchive() {
             return problem != null && problem.contains(WAITS_FOR_ARCHIVE);
         }
 
-        boolean hears(int voter) {
+        public boolean hears(int voter) {
             return unheard == null || !unheard.contains(voter);
         }
 
-        boolean leads() {
+        public boolean leads() {
             return phase == Phase.LEADING;
         }
 
-        boolean isCaughtUp() {
+        public boolean isCaughtUp() {
             return leads() || phase == Phase.FOLLOWING;
         }
     }
 
-    Optional<Replica> replicaOf(int shard) {
+    public Optional<Replica> replicaOf(int shard) {
         return replicas.stream().filter(replica -> replica.shard() == shard).findAny();
     }
 }

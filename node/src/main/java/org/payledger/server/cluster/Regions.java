@@ -18,7 +18,7 @@ public record Regions(List<String> order, String leading) {
     }
 
     /** The one that would lead if the leading one were lost, and all others were fit. */
-    String successor() {
+    public String successor() {
         return order.get(order.getFirst().equals(leading) ? 1 : 0);
     }
 

@@ -44,7 +44,7 @@ public final class RollCall {
     }
 
     /** Whether every node knows that a shard runs where this map has it. */
-    boolean isKnown(ClusterMap map, int shard) {
+    public boolean isKnown(ClusterMap map, int shard) {
         ClusterMap everyones = known;
         return everyones != null && shard < everyones.placements().size()
                 && everyones.placements().get(shard).members().equals(map.placements().get(shard).members());

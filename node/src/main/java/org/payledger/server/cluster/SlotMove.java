@@ -11,7 +11,7 @@ import org.payledger.ledger.model.SlotMap;
 /** The passing of the slots from {@code from} up to but not including {@code to}, all of one shard, to another. */
 public record SlotMove(int from, int to, int target) {
     /** How many slots each of so many shards owns. */
-    static int[] counts(SlotMap slots, int shards) {
+    public static int[] counts(SlotMap slots, int shards) {
         int[] counts = new int[shards];
         for (SlotMap.Range range : slots.ranges())
             counts[range.shard()] += slots.endOfRange(range.from()) - range.from();
@@ -39,7 +39,7 @@ public record SlotMove(int from, int to, int target) {
      * For each of some shards with too many slots, all that it should give to its next target. They may be moved at the same time, and
      * {@link #next} begins with the first.
      */
-    static List<SlotMove> fromEachSource(SlotMap slots, int shards, int mostSources) {
+    public static List<SlotMove> fromEachSource(SlotMap slots, int shards, int mostSources) {
         Map<Integer, SlotMove> bySource = new LinkedHashMap<>();
         SlotMap spread = slots;
         while (bySource.size() < mostSources) {
@@ -52,7 +52,7 @@ public record SlotMove(int from, int to, int target) {
     }
 
     /** Its last slots, so that the rest stay one range. */
-    SlotMove limitedTo(int count) {
+    public SlotMove limitedTo(int count) {
         return new SlotMove(Math.max(from, to - count), to, target);
     }
 

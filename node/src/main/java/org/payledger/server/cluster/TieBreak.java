@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
  * Tells which of two clocks is right while no third is heard. Each node <b>remembers</b> the last time that enough clocks
  * agreed on, and carries it forward by its monotonic clock. That stands in for the third. Thread-safe.
  */
-final class TieBreak {
+public final class TieBreak {
     /** Clocks that are this close agree. */
-    static final long AGREEMENT_MICROS = TimeUnit.SECONDS.toMicros(1);
+    public static final long AGREEMENT_MICROS = TimeUnit.SECONDS.toMicros(1);
     /** A machine's monotonic clock drifts with its date, so two that drift apart each remember their own. */
     private static final long DRIFT_MICROS = TimeUnit.MINUTES.toMicros(1);
 

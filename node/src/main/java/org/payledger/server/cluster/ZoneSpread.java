@@ -17,7 +17,7 @@ public final class ZoneSpread {
      *
      * @param leaving the node that is drained, or that the last node of {@code after} replaces
      */
-    static ClusterMap checked(ClusterMap before, ClusterMap after, int leaving, List<NodeReport> reports) {
+    public static ClusterMap checked(ClusterMap before, ClusterMap after, int leaving, List<NodeReport> reports) {
         // Another node's replacement may start or not.
         List<Member> joiners = after.members().stream().filter(node -> node.state() == Member.State.JOINING).toList();
         ClusterMap done = replaced(after,
@@ -66,7 +66,7 @@ public final class ZoneSpread {
     }
 
     /** A majority in one zone is a problem if the cluster has had the zones to avoid it. Otherwise it was built so. */
-    static Optional<String> problem(ClusterMap map) {
+    public static Optional<String> problem(ClusterMap map) {
         List<Member> ever = map.members().stream()
                 .filter(node -> node.takesReplicas() && node.state() != Member.State.JOINING).toList();
         return crowding(map).filter(_ -> isEnough(ever, map.replicas())).map(text -> text + (isEnough(map)
@@ -86,7 +86,7 @@ public final class ZoneSpread {
     }
 
     /** Why the replicas of a node that is silent stay where they are, if that is for the sake of the zones. */
-    static Optional<String> whyNotRebuilt(ClusterMap map, Member silent, Collection<Integer> answering) {
+    public static Optional<String> whyNotRebuilt(ClusterMap map, Member silent, Collection<Integer> answering) {
         if (silent.state() != Member.State.ACTIVE || silent.zone().isEmpty() || !map.involves(silent.id())
                 || map.active().size() <= map.replicas()) {
             return Optional.empty();
@@ -99,7 +99,7 @@ public final class ZoneSpread {
     }
 
     /** A cluster that has only ever had one zone was meant to be so. */
-    static Optional<String> toDo(ClusterMap map) {
+    public static Optional<String> toDo(ClusterMap map) {
         return isEnough(map) || map.replicas() == 1 || map.active().size() < map.replicas()
                 || map.members().stream().map(Member::zone).distinct().count() == 1
                         ? Optional.empty()

@@ -6,7 +6,7 @@ import java.util.StringJoiner;
 import org.payledger.ledger.gateway.janitor.Evictor;
 import org.payledger.ledger.model.Act;
 import org.payledger.server.archive.ArchiveSettings;
-import org.payledger.server.cluster.ClusterApi;
+import org.payledger.server.cluster.api.ClusterApi;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Maps;
 import org.payledger.server.http.Fields;

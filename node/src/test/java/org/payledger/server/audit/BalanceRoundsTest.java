@@ -2,6 +2,8 @@ package org.payledger.server.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.payledger.server.audit.findings.Finding;
+import org.payledger.server.audit.findings.Findings;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

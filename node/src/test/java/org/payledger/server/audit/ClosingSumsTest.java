@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.payledger.server.audit.findings.Finding;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,6 +3,7 @@ package org.payledger.server.audit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.payledger.server.audit.findings.Unchecked;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;

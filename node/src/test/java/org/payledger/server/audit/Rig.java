@@ -1,5 +1,7 @@
 package org.payledger.server.audit;
 
+import org.payledger.server.audit.findings.Findings;
+import org.payledger.server.audit.findings.Unchecked;
 import io.netty.channel.DefaultEventLoop;
 import java.nio.file.Path;
 import java.util.ArrayList;

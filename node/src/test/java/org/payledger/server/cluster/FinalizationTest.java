@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.payledger.server.audit.AuditStatus;
+import org.payledger.server.audit.findings.AuditStatus;
 import org.payledger.server.host.log.ClusterVersions;
 
 /** What is refused. Success takes a later release, which tools' {@code RollingUpgradeTest} builds. */

@@ -6,6 +6,7 @@ import static org.payledger.server.cluster.Clusters.founded;
 import static org.payledger.server.cluster.Clusters.joined;
 import static org.payledger.server.cluster.Clusters.settled;
 
+import org.payledger.server.cluster.api.RegionStatus;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.payledger.server.audit.AuditStatus;
+import org.payledger.server.audit.findings.AuditStatus;
 import org.payledger.server.host.log.ClusterVersions;
 
 /** Shard 0 is on the nodes 0, 1 and 2, and shard 1 is about to start. Every node that answers runs 0.4.0. */

@@ -3,6 +3,7 @@ package org.payledger.server.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.payledger.server.cluster.api.ClusterStatus;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -9,7 +9,7 @@ import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.payledger.server.audit.AuditStatus;
+import org.payledger.server.audit.findings.AuditStatus;
 import org.payledger.server.cluster.NodeReport;
 
 class NeighbourhoodTest {

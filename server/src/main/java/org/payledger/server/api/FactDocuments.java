@@ -5,7 +5,7 @@ import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.PaymentTerms;
-import org.payledger.ledger.model.PaymentView;
+import org.payledger.ledger.model.tracking.PaymentView;
 import org.payledger.server.http.JsonWriter;
 
 /** Writes what a processor has reported, within a payment or a transaction. A field that says nothing is left out. */

@@ -17,7 +17,7 @@ import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.SearchBy;
-import org.payledger.ledger.model.Tracked;
+import org.payledger.ledger.model.tracking.Tracked;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.server.http.Lane;
 import org.payledger.server.http.Permission;

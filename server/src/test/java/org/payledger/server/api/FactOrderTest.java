@@ -27,7 +27,7 @@ import org.payledger.ledger.model.Facts;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
-import org.payledger.ledger.model.Tracked;
+import org.payledger.ledger.model.tracking.Tracked;
 
 /** Real shards must end alike for any order and repetition of the same facts, contradictory ones included. */
 class FactOrderTest {

@@ -13,7 +13,7 @@ import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.notices.Delivery;
 import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Outcome;
-import org.payledger.ledger.model.Tracked;
+import org.payledger.ledger.model.tracking.Tracked;
 import org.payledger.server.api.Notification;
 import org.payledger.server.api.NotificationFilter;
 import org.payledger.server.http.Fields;

@@ -11,7 +11,7 @@ import org.payledger.codec.Since;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Notice;
-import org.payledger.ledger.model.PaymentView;
+import org.payledger.ledger.model.tracking.PaymentView;
 import org.payledger.server.api.Syntax;
 import org.payledger.server.http.Problem;
 import tools.jackson.databind.JsonNode;

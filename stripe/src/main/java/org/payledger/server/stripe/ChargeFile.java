@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Notice;
-import org.payledger.ledger.model.PaymentView;
+import org.payledger.ledger.model.tracking.PaymentView;
 import org.payledger.ledger.model.Release;
 import org.payledger.server.stripe.Adjustment.Nature;
 import org.payledger.server.stripe.Adjustment.Origin;

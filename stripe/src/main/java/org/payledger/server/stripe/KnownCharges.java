@@ -8,7 +8,7 @@ import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.calls.Page;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Charge;
-import org.payledger.ledger.model.Tracked;
+import org.payledger.ledger.model.tracking.Tracked;
 import org.payledger.server.routing.BackgroundGateway;
 
 /** Finds the payments that notices in any format have told of a charge. A search needs every shard, and blocks. */

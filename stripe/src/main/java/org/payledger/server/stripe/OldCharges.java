@@ -7,9 +7,9 @@ import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.legacy.FailedCharges;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Notice;
-import org.payledger.ledger.model.PaymentView;
+import org.payledger.ledger.model.tracking.PaymentView;
 import org.payledger.ledger.model.Release;
-import org.payledger.ledger.model.Tracked;
+import org.payledger.ledger.model.tracking.Tracked;
 import org.payledger.server.api.Notification;
 import org.payledger.server.routing.BackgroundGateway;
 

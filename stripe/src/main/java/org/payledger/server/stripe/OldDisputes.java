@@ -11,7 +11,7 @@ import java.util.OptionalLong;
 import java.util.function.Predicate;
 import org.payledger.ledger.model.DisputeReport;
 import org.payledger.ledger.model.Fact;
-import org.payledger.ledger.model.PaymentView;
+import org.payledger.ledger.model.tracking.PaymentView;
 import org.payledger.server.stripe.Adjustments.Verdict;
 import org.payledger.server.stripe.ChargeFile.Entry;
 

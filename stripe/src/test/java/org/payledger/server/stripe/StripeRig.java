@@ -30,7 +30,7 @@ import org.payledger.ledger.gateway.janitor.Janitor;
 import org.payledger.ledger.gateway.legacy.FailedCharges;
 import org.payledger.ledger.gateway.notices.ChargeStore.Saving;
 import org.payledger.ledger.model.Charge;
-import org.payledger.ledger.model.Tracked;
+import org.payledger.ledger.model.tracking.Tracked;
 import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.ledger.store.MemoryStore;
 import org.payledger.server.api.MemoryLedger;

@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Outcome;
-import org.payledger.ledger.model.Tracked;
+import org.payledger.ledger.model.tracking.Tracked;
 import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.server.api.Notification;
 import org.payledger.server.http.Json;

@@ -12,7 +12,7 @@ import org.payledger.ledger.gateway.calls.ShardPort;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.ShortRecords;
 import org.payledger.ledger.protocol.Command;
-import org.payledger.ledger.protocol.FrameCheck;
+import org.payledger.ledger.protocol.flat.FrameCheck;
 import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.shard.state.RuleVersion;

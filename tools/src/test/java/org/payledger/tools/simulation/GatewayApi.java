@@ -46,7 +46,7 @@ import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.Refusal.Reason;
 import org.payledger.ledger.model.SearchBy;
 import org.payledger.ledger.model.Split;
-import org.payledger.ledger.model.Tracked;
+import org.payledger.ledger.model.tracking.Tracked;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.server.stripe.Translations;
 import org.payledger.tools.chaos.history.Operation;

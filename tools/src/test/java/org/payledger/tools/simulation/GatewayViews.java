@@ -22,10 +22,10 @@ import org.payledger.ledger.model.Ids;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.PaymentTotals;
-import org.payledger.ledger.model.PaymentView;
+import org.payledger.ledger.model.tracking.PaymentView;
 import org.payledger.ledger.model.Recorded;
-import org.payledger.ledger.model.Sequel;
-import org.payledger.ledger.model.Tracked;
+import org.payledger.ledger.model.tracking.Sequel;
+import org.payledger.ledger.model.tracking.Tracked;
 import org.payledger.tools.chaos.history.Views;
 
 /** Turns what a gateway answers into the API's documents, as far as the model reads them. */

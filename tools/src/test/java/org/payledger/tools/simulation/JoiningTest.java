@@ -15,12 +15,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.codec.Codec;
 import org.payledger.server.auth.Secrets;
 import org.payledger.server.cluster.ClusterMap;
-import org.payledger.server.cluster.ClusterStatus;
+import org.payledger.server.cluster.api.ClusterStatus;
 import org.payledger.server.cluster.JoinTokens;
 import org.payledger.server.cluster.JoinTokens.Admitted;
 import org.payledger.server.cluster.JoinTokens.Applicant;
 import org.payledger.server.cluster.Member.State;
-import org.payledger.server.cluster.StopCheck;
+import org.payledger.server.cluster.api.StopCheck;
 import org.payledger.server.host.log.ClusterVersions;
 import org.payledger.tools.chaos.history.Operation.OpenAccount;
 

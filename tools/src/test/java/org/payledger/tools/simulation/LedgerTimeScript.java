@@ -15,7 +15,7 @@ import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
-import org.payledger.ledger.model.Tracked;
+import org.payledger.ledger.model.tracking.Tracked;
 import org.payledger.simulator.Simulation;
 
 /** Whole nodes with a hold, for tests of outages and wrong clocks. */

@@ -1,9 +1,9 @@
 package org.payledger.tools.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.payledger.server.cluster.RegionStatus.LOSES_PAYMENTS;
-import static org.payledger.server.cluster.RegionStatus.SERVES;
-import static org.payledger.server.cluster.RegionStatus.STOPS;
+import static org.payledger.server.cluster.api.RegionStatus.LOSES_PAYMENTS;
+import static org.payledger.server.cluster.api.RegionStatus.SERVES;
+import static org.payledger.server.cluster.api.RegionStatus.STOPS;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Member;
-import org.payledger.server.cluster.RegionStatus;
+import org.payledger.server.cluster.api.RegionStatus;
 import org.payledger.tools.chaos.history.Operation;
 import org.payledger.tools.chaos.history.Operation.OpenAccount;
 import org.payledger.tools.chaos.history.Operation.Pay;

@@ -9,7 +9,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.payledger.server.cluster.ClusterMap;
-import org.payledger.server.cluster.ClusterStatus;
+import org.payledger.server.cluster.api.ClusterStatus;
 import org.payledger.server.cluster.Member;
 import org.payledger.tools.chaos.load.Population;
 

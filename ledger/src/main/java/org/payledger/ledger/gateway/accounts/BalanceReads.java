@@ -15,7 +15,7 @@ import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.Outline;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
-import org.payledger.ledger.protocol.ReplyReader;
+import org.payledger.ledger.protocol.flat.ReplyReader;
 
 /**
  * Reads an account's totals: its home's outline, and the active parts that this names. An account that was last seen on

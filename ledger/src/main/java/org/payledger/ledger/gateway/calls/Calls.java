@@ -20,7 +20,7 @@ import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.Milestones;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
-import org.payledger.ledger.protocol.ReplyReader;
+import org.payledger.ledger.protocol.flat.ReplyReader;
 
 /** Sends commands and queries, those of one loop turn in one frame per shard, and carries the clock between shards. */
 public final class Calls {

@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Refusal;
-import org.payledger.ledger.model.Tracked;
+import org.payledger.ledger.model.tracking.Tracked;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;

@@ -10,7 +10,7 @@ import org.payledger.codec.Encoder;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.Reply;
-import org.payledger.ledger.protocol.ReplyReader;
+import org.payledger.ledger.protocol.flat.ReplyReader;
 
 /** A frame that has been answered, from which single calls are taken to be {@linkplain Recall sent again}. */
 final class SentFrame {

@@ -1,7 +1,7 @@
 package org.payledger.ledger.gateway.history;
 
 import org.payledger.ledger.gateway.calls.Page;
-import org.payledger.ledger.model.Tracked;
+import org.payledger.ledger.model.tracking.Tracked;
 
 /** A page of an account's payments. The list that it belongs to is whole up to {@code asOf}, and has nothing later. */
 public record PaymentList(long asOf, Page<Tracked> page) {}

@@ -11,7 +11,7 @@ import org.payledger.ledger.gateway.calls.Futures;
 import org.payledger.ledger.gateway.calls.Page;
 import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.model.Recorded;
-import org.payledger.ledger.model.Tracked;
+import org.payledger.ledger.model.tracking.Tracked;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 

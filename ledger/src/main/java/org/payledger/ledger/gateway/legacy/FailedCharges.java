@@ -3,7 +3,7 @@ package org.payledger.ledger.gateway.legacy;
 import java.util.concurrent.CompletableFuture;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.Charge;
-import org.payledger.ledger.model.Tracked;
+import org.payledger.ledger.model.tracking.Tracked;
 
 /** Whoever may know more than the ledger of the charges that failed before cluster version 5, or were captured in part before 7. */
 @FunctionalInterface

@@ -34,15 +34,15 @@ import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.SlotMap;
-import org.payledger.ledger.model.Tracked;
+import org.payledger.ledger.model.tracking.Tracked;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.protocol.Command;
-import org.payledger.ledger.protocol.CommandWriter;
+import org.payledger.ledger.protocol.flat.CommandWriter;
 import org.payledger.ledger.protocol.Evidence;
 import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
-import org.payledger.ledger.protocol.ReplyReader;
+import org.payledger.ledger.protocol.flat.ReplyReader;
 import org.payledger.ledger.protocol.UncheckedStop;
 
 /**

@@ -25,7 +25,7 @@ import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
-import org.payledger.ledger.model.Tracked;
+import org.payledger.ledger.model.tracking.Tracked;
 import org.payledger.ledger.protocol.KeyReservation;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Doubt;

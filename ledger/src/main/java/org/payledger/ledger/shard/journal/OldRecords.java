@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SearchBy;
-import org.payledger.ledger.model.Sequel;
+import org.payledger.ledger.model.tracking.Sequel;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;

@@ -8,7 +8,7 @@ import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.protocol.KeyReservation;
 import org.payledger.ledger.protocol.Doubt;
-import org.payledger.ledger.protocol.KeyedCommand;
+import org.payledger.ledger.protocol.flat.KeyedCommand;
 import org.payledger.ledger.protocol.Parcel;
 import org.payledger.ledger.shard.state.Header;
 import org.payledger.ledger.shard.state.OwnedSlots;

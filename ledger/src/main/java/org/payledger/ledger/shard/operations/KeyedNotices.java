@@ -6,7 +6,7 @@ import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Notice;
-import org.payledger.ledger.model.Tracked;
+import org.payledger.ledger.model.tracking.Tracked;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Parked;
 import org.payledger.ledger.protocol.Reply;

@@ -12,7 +12,7 @@ import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.protocol.KeyReservation;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Evidence;
-import org.payledger.ledger.protocol.KeyedCommand;
+import org.payledger.ledger.protocol.flat.KeyedCommand;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.journal.Journal;

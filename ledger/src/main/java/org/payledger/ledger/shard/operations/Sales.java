@@ -17,7 +17,7 @@ import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.PaymentTotals;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
-import org.payledger.ledger.model.Sequel;
+import org.payledger.ledger.model.tracking.Sequel;
 import org.payledger.ledger.model.Split;
 import org.payledger.ledger.protocol.Evidence;
 import org.payledger.ledger.protocol.Reply;

@@ -22,7 +22,7 @@ import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.KeyReservation;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Evidence;
-import org.payledger.ledger.protocol.KeyedCommand;
+import org.payledger.ledger.protocol.flat.KeyedCommand;
 import org.payledger.ledger.protocol.Move;
 import org.payledger.ledger.protocol.Parcel;
 import org.payledger.ledger.protocol.Parked;

@@ -6,7 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.payledger.ledger.model.Case;
-import org.payledger.ledger.model.PaymentState.Attempt;
+import org.payledger.ledger.model.tracking.PaymentState.Attempt;
 import org.payledger.ledger.shard.cases.PaymentCase;
 import org.payledger.ledger.shard.journal.PaymentPart;
 import org.payledger.ledger.shard.journal.PaymentPart.Dispute;

@@ -1,7 +1,7 @@
 package org.payledger.server.host.log;
 
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.protocol.FrameCheck;
+import org.payledger.ledger.protocol.flat.FrameCheck;
 import org.payledger.ledger.shard.ComparedQueries;
 
 /**
