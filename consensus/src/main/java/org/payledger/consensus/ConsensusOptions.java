@@ -16,7 +16,8 @@ import java.time.Duration;
  * @param bootId differs each time the machine boots
  * @param startedAtNanos when this process started, by the loops' monotonic clock
  */
-public record ConsensusOptions(Path directory, Path witnessDirectory, Duration electionTimeout, Duration deactivateAfter,
+public record ConsensusOptions(Path directory, Path witnessDirectory, Duration electionTimeout,
+        Duration deactivateAfter,
         long checkpointLogBytes, LogRoom logRoom, boolean thrifty, String bootId, long startedAtNanos) {
     /** It is well past the time in which a process that restarts comes back sure. */
     public static final Duration DEACTIVATE_AFTER = Duration.ofSeconds(10);

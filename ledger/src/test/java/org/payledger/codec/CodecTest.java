@@ -30,13 +30,13 @@ import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Register;
-import org.payledger.ledger.model.tracking.Sequel;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.Transaction;
 import org.payledger.ledger.model.TransactionId;
-import org.payledger.ledger.protocol.KeyReservation;
+import org.payledger.ledger.model.tracking.Sequel;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.KeptTail;
+import org.payledger.ledger.protocol.KeyReservation;
 import org.payledger.ledger.protocol.Move;
 import org.payledger.ledger.protocol.Parcel;
 import org.payledger.ledger.protocol.Parked;
@@ -164,8 +164,10 @@ final class CodecTest {
     /** Keys are bound to these bytes, and accounts placed by these hashes, for as long as the ledger lasts. */
     @Test
     void encodingsAndHashesAreTheReleasedOnes() {
-        assertThat(HexFormat.of().formatHex(Codec.of(Operation.class).encode(new Operation.Payment("a", "b", 100, 3, "USD",
-                Metadata.NONE)))).isEqualTo("01" + "0261" + "0262" + "c801" + "06" + "06555344" + "00");
+        assertThat(
+                HexFormat.of().formatHex(Codec.of(Operation.class).encode(new Operation.Payment("a", "b", 100, 3, "USD",
+                        Metadata.NONE))))
+                .isEqualTo("01" + "0261" + "0262" + "c801" + "06" + "06555344" + "00");
         assertThat(KeyHash.of(Hashes.sha256(), "abc").digest())
                 .isEqualTo(new Digest(0xba7816bf8f01cfeaL, 0x414140de5dae2223L));
         assertThat(SlotMap.slotOf("alice")).isEqualTo(721);

@@ -78,7 +78,8 @@ public record ArchiveFences(Set<String> names) {
     }
 
     public ArchiveFences and(ArchiveFences others) {
-        return new ArchiveFences(Stream.concat(names.stream(), others.names.stream()).collect(Collectors.toUnmodifiableSet()));
+        return new ArchiveFences(
+                Stream.concat(names.stream(), others.names.stream()).collect(Collectors.toUnmodifiableSet()));
     }
 
     /** The lineages that have fenced a shard, the latest last. */

@@ -313,10 +313,12 @@ public final class RestorePlanner {
             var forceRequest = new Forcing(shard, way.route.stretch().lineageId(), true);
             // One that was forced before it was needed gets slots only once shard 0 has heard of that.
             if (way.route.checkpoint().timeMicros() < Coverage.neededFrom(coverage, origin.genesis().shards(), shard)
-                    && way.start.forcings().contains(forceRequest) && !ways.getFirst().end.forcings().contains(forceRequest))
+                    && way.start.forcings().contains(forceRequest)
+                    && !ways.getFirst().end.forcings().contains(forceRequest))
                 throw mixed(way, shard, shard, timeMicros);
             for (int other = 0; other < shard; other++) {
-                if (isHeardOnlyAfterAForcing(forceRequest, other, ways.get(other))) throw mixed(way, shard, other, timeMicros);
+                if (isHeardOnlyAfterAForcing(forceRequest, other, ways.get(other)))
+                    throw mixed(way, shard, other, timeMicros);
             }
         }
     }

@@ -230,7 +230,8 @@ final class TakeOverTest {
         refuseFences(first);
         try (var takeOver = TakeOver.from(List.of(new TakeOver.Place(first, "old")), Location::open)) {
             assertThatThrownBy(() -> takeOver.raiseFence("new", null, new TakeOver.Source("old", 0), () -> {
-                if (ArchiveFences.in(moved).successor().isPresent()) ArchiveFences.make(moved, ArchiveFences.ofTakeOver("rival"));
+                if (ArchiveFences.in(moved).successor().isPresent())
+                    ArchiveFences.make(moved, ArchiveFences.ofTakeOver("rival"));
             }, _ -> {})).isInstanceOf(TakeOver.Declined.class).hasMessageContaining("another restore");
         }
         assertThat(ArchiveFences.in(moved).successors()).containsExactly("rival");

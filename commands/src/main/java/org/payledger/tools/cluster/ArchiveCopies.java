@@ -67,7 +67,8 @@ record ArchiveCopies(NodeDirectory directory, Starts starts, Duration patience, 
                     + " give the command again.");
         }
         if (!failures.isEmpty())
-            throw new CommandFailure("no force request has been given. " + String.join(System.lineSeparator(), failures));
+            throw new CommandFailure(
+                    "no force request has been given. " + String.join(System.lineSeparator(), failures));
     }
 
     private static boolean isFetching(CopyRequest request) throws IOException {

@@ -51,7 +51,8 @@ final class ForceRequestAnswers {
                 failures.add(
                         replica + "it has not taken the force request. It may be halted or paused, or run an older release");
             } else {
-                say.accept("The replica of " + replica + (answer.isEmpty() ? "it is still checking the force request" : answer)
+                say.accept("The replica of " + replica
+                        + (answer.isEmpty() ? "it is still checking the force request" : answer)
                         + ". `payledger status` shows what comes of it.");
             }
         });

@@ -185,7 +185,8 @@ final class ForceRequests implements RepeatedForceRequests.Target {
             boolean isVoid = answer.equals(ForceRequest.VOID);
             if (answer.startsWith(ForceRequest.DECLINED) && !isVoid) continue;
             // Each force request takes away the answer to the last, so none is repeated without need.
-            var next = new Given(new ForceRequest(gone, map.isNew(shard), watched.toMillis(), operatorsMap, terms.text()),
+            var next = new Given(
+                    new ForceRequest(gone, map.isNew(shard), watched.toMillis(), operatorsMap, terms.text()),
                     start);
             if (!next.equals(given.put(shard, next)) || isVoid) leave(directory, shard, next.forceRequest);
             open = true;

@@ -79,7 +79,9 @@ public record Membership(List<Integer> voters, List<Integer> learners,
     }
 
     Standing standingOf(int voter) {
-        return away().contains(voter) ? Standing.AWAY : deactivated().contains(voter) ? Standing.DEACTIVATED : Standing.ACTIVE;
+        return away().contains(voter)
+                ? Standing.AWAY
+                : deactivated().contains(voter) ? Standing.DEACTIVATED : Standing.ACTIVE;
     }
 
     /** One step of a voter towards a standing. */

@@ -88,7 +88,9 @@ public final class DiskFreshnessMarker {
             file.write(ByteBuffer.allocate(BYTES).putLong(boot).putLong(note.logId).putLong(note.serial)
                     .putLong(nowMicros).flip());
         } catch (IOException e) {
-            LOG.warn("Cannot keep the freshness marker {} ({}). After a restart this replica will wait as after a reboot", file,
+            LOG.warn(
+                    "Cannot keep the freshness marker {} ({}). After a restart this replica will wait as after a reboot",
+                    file,
                     e.toString());
             unusable = true;
             deleteFile();

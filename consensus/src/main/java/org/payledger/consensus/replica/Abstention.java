@@ -62,7 +62,8 @@ final class Abstention {
     /** Call it before the protocol sees the message. */
     void hear(int from, Message message, long now) {
         if (raft.leader() != Raft.NOBODY) return;
-        if (generation != site.freshnessMarker().generation() || (now - ledAt > ABSENCE_NANOS && !raft.hears(from))) comeBack();
+        if (generation != site.freshnessMarker().generation() || (now - ledAt > ABSENCE_NANOS && !raft.hears(from)))
+            comeBack();
         if (wantsEnd && !reading && message instanceof Message.VoteRequest) {
             wantsEnd = false;
             await(site.roster().arbiter().endOf(site.group(), history),

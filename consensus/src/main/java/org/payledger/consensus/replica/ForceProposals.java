@@ -42,7 +42,8 @@ final class ForceProposals {
 
     /** Puts a proposal to a node. The future fails unless that node has shown that it runs. */
     static CompletableFuture<Verdict> put(Site site, Run<?> run, int node, Request.Terms terms) {
-        return site.ask(node, new Request.ForceProposal(run.lineage, run.raft.log().last(), terms)).thenApply(Verdict::decode)
+        return site.ask(node, new Request.ForceProposal(run.lineage, run.raft.log().last(), terms))
+                .thenApply(Verdict::decode)
                 .thenApply(verdict -> weigh(site, verdict, peers(site, run).contains(node)))
                 .exceptionallyCompose(failure -> CallFailed.is(failure, CallFailed.Reason.REFUSED)
                         ? CompletableFuture.completedFuture(Verdict.of(site, Answer.NOT_YET))

@@ -80,7 +80,8 @@ final class ForceRequestCheck {
     private CompletableFuture<Ruling> resume() {
         if (begun == null || begun.isCompletedExceptionally()) {
             begun = tail.examine(site.directory(), id).thenApply(examined -> new Tail.Examined(
-                    site.roster().arbiter().guard(site.group(), forceRequest, next, examined.examination()), examined.ends()));
+                    site.roster().arbiter().guard(site.group(), forceRequest, next, examined.examination()),
+                    examined.ends()));
         }
         return begun.thenCompose(examined -> finalizeIf(site.roster().awaitsFinalizing(), examined))
                 .thenCompose(examined -> examined.examination().resume())

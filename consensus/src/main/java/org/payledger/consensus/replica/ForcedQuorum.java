@@ -194,7 +194,8 @@ final class ForcedQuorum {
             decline("this copy lacks an earlier forced quorum, since it was still being rebuilt after that. Forcing it could"
                     + " pay twice, so force a later copy, or restore a backup");
         } else if (open.forceRequest.map() != null && !open.informed) {
-            if (now >= open.endsAt) decline("it has not been able to save the cluster map that came with the force request");
+            if (now >= open.endsAt)
+                decline("it has not been able to save the cluster map that came with the force request");
         } else if (now >= open.endsAt || jury.isEmpty() || isSettledEarly(open, run, now)) {
             if (!isAgreed(open, run)) return null;
             // The check may wait for minutes, and a node that returns meanwhile need send this replica nothing.
@@ -363,7 +364,8 @@ final class ForcedQuorum {
             case Examination.Wait _ when run.isStalled() ->
                 decline("it cannot apply its own log, since its files are damaged. Give the force request on another node. Or, if"
                         + " there is an archive, stop this node, move only data/consensus/group-" + site.group()
-                        + " and data/stores/shard-" + site.group() + " aside, start it and give the force request again");
+                        + " and data/stores/shard-" + site.group()
+                        + " aside, start it and give the force request again");
             case Examination.Wait(String reason) -> {
                 open.obstacle = reason;
                 refuse(ForceRequest.WAITS + reason);

@@ -344,7 +344,8 @@ final class LocalReplica<A> implements Replica<A> {
             forceRequest.reopened(opened.hadForceRequests());
             begun.lookout.recall(opened.bars(), begun.raft);
             if (chosen instanceof Plan.Begin(ForceRequest given))
-                forceRequest.requestForce(given, begun.raft.log().last(), clock.wallMicros() - opening.nowMicros(), now);
+                forceRequest.requestForce(given, begun.raft.log().last(), clock.wallMicros() - opening.nowMicros(),
+                        now);
             tendRun(begun, now);
             appliedLog.opened(null);
         });

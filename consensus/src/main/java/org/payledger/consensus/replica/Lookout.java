@@ -119,7 +119,8 @@ final class Lookout {
     }
 
     private boolean isRival(Lineage theirs, Lineage own) {
-        if (fenceStatusOf(site, theirs) == Arbiter.FenceStatus.SUPERSEDED && fenceStatusOf(site, own) == Arbiter.FenceStatus.LATEST)
+        if (fenceStatusOf(site, theirs) == Arbiter.FenceStatus.SUPERSEDED
+                && fenceStatusOf(site, own) == Arbiter.FenceStatus.LATEST)
             return false;
         return theirs.overrules(own) || own.disputes(theirs) || (own.overrules(theirs) && isUnfenced(site, theirs));
     }

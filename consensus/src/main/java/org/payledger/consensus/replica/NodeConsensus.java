@@ -93,7 +93,8 @@ public final class NodeConsensus implements Consensus {
     private Site site(int group, Supplier<? extends Collection<Integer>> peers) {
         DiskFreshnessMarker freshnessMarker = freshnessMarkers.computeIfAbsent(group,
                 _ -> new DiskFreshnessMarker(options.witnessDirectory().resolve("group-" + group), options.bootId()));
-        return new Site(group, options, network, loops.ofShard(group), loops.all().size(), freshnessMarker, peers, roster,
+        return new Site(group, options, network, loops.ofShard(group), loops.all().size(), freshnessMarker, peers,
+                roster,
                 room);
     }
 

@@ -68,7 +68,8 @@ record Opening(Site site, long nonce, int generation, long nowMicros, long start
     }
 
     /** Files whose checkpoint the state machine has loaded, and whose log it has applied up to an index. */
-    record Opened(ReplicaFiles files, long applied, boolean sure, Origin origin, boolean hadForceRequests, Set<Bar> bars) {}
+    record Opened(ReplicaFiles files, long applied, boolean sure, Origin origin, boolean hadForceRequests,
+            Set<Bar> bars) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(Opening.class);
 
@@ -125,7 +126,8 @@ record Opening(Site site, long nonce, int generation, long nowMicros, long start
 
             OptionalLong applied = OptionalLong.empty();
             if (plan instanceof Plan.Force(long lineageId, Position lastKept, List<byte[]> entries, OptionalLong at)) {
-                LOG.warn("Group {} goes on with this node alone, by an operator's force request. Anything after {} is lost",
+                LOG.warn(
+                        "Group {} goes on with this node alone, by an operator's force request. Anything after {} is lost",
                         site.group(), lastKept);
                 directory.setAside(files.log().read(lastKept.index() + 1, files.last().index()));
                 files.forceQuorum(lineageId, lastKept, entries);
@@ -143,7 +145,8 @@ record Opening(Site site, long nonce, int generation, long nowMicros, long start
                 restore(machine, checkpoint, plan instanceof Plan.Retry);
             if (directory.forceRequests().drop() || requested) {
                 // Its peers may have gone on since then, and be down now.
-                LOG.error("Group {} declines to force a quorum: the force request was given before it started", site.group());
+                LOG.error("Group {} declines to force a quorum: the force request was given before it started",
+                        site.group());
                 directory.forceRequests().answer(ForceRequest.VOID);
             }
             return new Opened(files, applied.orElse(checkpoint.index()), sure, directory.origin().read(site.self()),

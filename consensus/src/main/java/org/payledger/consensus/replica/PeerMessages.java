@@ -83,7 +83,8 @@ final class PeerMessages {
     /** Says whether a peer may go on alone, as far as this replica's own files go. */
     Verdict judge(int from, Request.ForceProposal proposal, ForceProposals.Found found) {
         Run<?> run = replica.run();
-        if (run != null && proposal.purpose() != Request.Purpose.INQUIRE && !forceRequest.isDecided() && !found.leftovers()
+        if (run != null && proposal.purpose() != Request.Purpose.INQUIRE && !forceRequest.isDecided()
+                && !found.leftovers()
                 && joinIfStray(run, proposal.lineage(), proposal.lineage().forcedQuorums() > 0))
             return Verdict.of(site, Request.Answer.NOT_YET);
         Halt why = replica.halt();

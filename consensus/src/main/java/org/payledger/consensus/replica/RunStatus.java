@@ -67,7 +67,9 @@ final class RunStatus {
     private @Nullable String problemOfStanding(Membership members) {
         if (members.deactivated().isEmpty()) return null;
         if (raft.leader() != Raft.NOBODY)
-            return members.isActive(self) ? null : "it is deactivated, and counts for no majority until it has caught up";
+            return members.isActive(self)
+                    ? null
+                    : "it is deactivated, and counts for no majority until it has caught up";
         List<Integer> awaited = raft.silent().stream().filter(members::isActive).toList();
         return awaited.isEmpty()
                 ? null

@@ -19,13 +19,16 @@ import org.payledger.net.Service;
 import org.payledger.runtime.Loop;
 
 /** What stays the same from one run of a replica to the next. */
-record Site(int group, ConsensusOptions options, Network network, Loop loop, int cores, DiskFreshnessMarker freshnessMarker,
+record Site(int group, ConsensusOptions options, Network network, Loop loop, int cores,
+        DiskFreshnessMarker freshnessMarker,
         Supplier<? extends Collection<Integer>> hint, Roster roster, SharedRoom room, Timing timing,
         ReplicaDirectory directory, WriteTotals written) {
-    Site(int group, ConsensusOptions options, Network network, Loop loop, int cores, DiskFreshnessMarker freshnessMarker,
+    Site(int group, ConsensusOptions options, Network network, Loop loop, int cores,
+            DiskFreshnessMarker freshnessMarker,
             Supplier<? extends Collection<Integer>> hint, Roster roster, SharedRoom room) {
         this(group, options, network, loop, cores, freshnessMarker, hint, roster, room,
-                new Timing(options.electionTimeout().toNanos(), options.deactivateAfter().toNanos(), roster::betterHeirs),
+                new Timing(options.electionTimeout().toNanos(), options.deactivateAfter().toNanos(),
+                        roster::betterHeirs),
                 new ReplicaDirectory(options.directory(), group), new WriteTotals());
     }
 

@@ -71,7 +71,8 @@ final class StatusBoard {
             LOG.info("The replica of group {} is not serving: {}", group, next.problem());
         }
         if (next.phase() == ReplicaStatus.Phase.LEADING && !next.deactivated().equals(before.deactivated()))
-            LOG.warn("The deactivated voters of group {}, which count for no majority, are now {}", group, next.deactivated());
+            LOG.warn("The deactivated voters of group {}, which count for no majority, are now {}", group,
+                    next.deactivated());
         if (next.phase() == before.phase() && next.leader() == before.leader()
                 && next.members().equals(before.members())) {
             return;

@@ -35,7 +35,8 @@ record Tail(Jobs jobs, RaftLog log, Log disk, Applier<?> applier, StateMachine<?
             if (applier.applied() != commit || !log.last().equals(last)) return Jobs.refusal("its log has changed");
             List<Entry> data = found.entries.stream().filter(entry -> entry.kind() == Entry.Kind.DATA).toList();
             return CompletableFuture.completedFuture(new Examined(
-                    machine.examine(found.forceRequests, data.stream().map(entry -> ByteBuffer.wrap(entry.data())).toList()),
+                    machine.examine(found.forceRequests,
+                            data.stream().map(entry -> ByteBuffer.wrap(entry.data())).toList()),
                     Stream.concat(data.stream().map(entry -> log.at(entry.index() - 1)), Stream.of(last)).toList()));
         });
     }

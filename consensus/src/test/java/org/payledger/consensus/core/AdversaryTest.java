@@ -136,7 +136,9 @@ class AdversaryTest {
 
         private void move(Leader leader, int self, int other) {
             Membership members = group.raft(self).log.members();
-            int voter = members.deactivated().isEmpty() || random.nextInt(3) == 0 ? other : members.deactivated().getFirst();
+            int voter = members.deactivated().isEmpty() || random.nextInt(3) == 0
+                    ? other
+                    : members.deactivated().getFirst();
             Membership next = members.moving(voter, random.nextInt(3) == 0 ? Standing.ACTIVE : Standing.AWAY);
             if (voter != self && leader.mayChangeMembers() && next.hasActiveMajority()) leader.changeMembers(next);
         }
@@ -144,7 +146,8 @@ class AdversaryTest {
         private void forget(int node, List<ScriptedGroup.Image> own) {
             if (!forgetful.contains(node) && forgetful.size() >= voters / 2) return;
             forgetful.add(node);
-            group.start(node, random.nextInt(4) == 0 ? ScriptedGroup.EMPTY : own.get(random.nextInt(own.size())), false);
+            group.start(node, random.nextInt(4) == 0 ? ScriptedGroup.EMPTY : own.get(random.nextInt(own.size())),
+                    false);
         }
 
         private void replay() {

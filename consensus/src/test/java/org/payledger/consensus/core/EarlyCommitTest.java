@@ -68,7 +68,8 @@ class EarlyCommitTest {
         syncAndTell(B, B);
         Position last = group.raft(B).log.last();
         group.deliver(
-                new ScriptedGroup.Letter(C, B, new Message.Append(9, 1, false, entry - 1, last, List.of(), null, entry, null)));
+                new ScriptedGroup.Letter(C, B,
+                        new Message.Append(9, 1, false, entry - 1, last, List.of(), null, entry, null)));
         group.sync(B);
         assertThat(group.raft(B).log.commit()).isLessThan(entry);
     }

@@ -102,7 +102,8 @@ final class ExaminedForceRequestTest {
             group.leader();
         }
         assertThat(forceRequestsSeen).map(List::size).containsExactly(1, 2, 1);
-        assertThat(forceRequestsSeen.get(1)).startsWith(forceRequestsSeen.getFirst().getFirst()).doesNotHaveDuplicates();
+        assertThat(forceRequestsSeen.get(1)).startsWith(forceRequestsSeen.getFirst().getFirst())
+                .doesNotHaveDuplicates();
     }
 
     @Test

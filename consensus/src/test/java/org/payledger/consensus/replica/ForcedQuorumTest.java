@@ -117,7 +117,8 @@ class ForcedQuorumTest {
         group.losePower(2, 3, 4);
         group.simulation.network().cut(0, 1);
         group.runFor(6_000);
-        Consensus.forceQuorum(group.data(0), Group.NUMBER, new ForceRequest(List.of(2, 3, 4), false, 6_000L, Group.MAP));
+        Consensus.forceQuorum(group.data(0), Group.NUMBER,
+                new ForceRequest(List.of(2, 3, 4), false, 6_000L, Group.MAP));
         group.awaitProblem(0, "the nodes [1] do not answer");
     }
 

@@ -219,7 +219,8 @@ final class Group {
         Machine machine = machine(node);
         SimulatedProcess process = machine.start(1 + node % 2);
         Loop loop = process.loops().ofShard(NUMBER);
-        var options = new ConsensusOptions(data(node), machine.memory().root().resolve("witness"), TIMEOUT, deactivateAfter,
+        var options = new ConsensusOptions(data(node), machine.memory().root().resolve("witness"), TIMEOUT,
+                deactivateAfter,
                 checkpointLogBytes, _ -> logRoomBytes, thrifty, Long.toString(machine.bootId()), loop.nanoTime());
         return Consensus.start(options, new UnrulyNetwork(process.network(), loop, this),
                 process.loops(), new RosterOf(node));
@@ -352,7 +353,8 @@ final class Group {
     }
 
     void awaitDeactivated(int node) {
-        await("the deactivation", () -> leaders().stream().anyMatch(leader -> status(leader).deactivated().contains(node)));
+        await("the deactivation",
+                () -> leaders().stream().anyMatch(leader -> status(leader).deactivated().contains(node)));
     }
 
     void awaitProblem(int node, String text) {

@@ -177,7 +177,8 @@ final class LineParser {
         byte[] encoded = OPERATIONS.encode(operation);
         contents.writeBytes(encoded);
         contents.writeString(Objects.requireNonNullElse(awaits, ""));
-        return new Body.Request(operation, operation.subject() == null ? Fingerprints.of(sha256, operation, encoded) : null,
+        return new Body.Request(operation,
+                operation.subject() == null ? Fingerprints.of(sha256, operation, encoded) : null,
                 awaits);
     }
 

@@ -214,7 +214,8 @@ final class ShardBuilder {
                         fingerprintOf(request, subject), operation);
                 record.made = made;
                 if (request.awaits() != null) shard.awaits(made, request.awaits());
-                if (operation instanceof Operation.Payment || (operation instanceof Operation.Sale sale && sale.processor() == null))
+                if (operation instanceof Operation.Payment
+                        || (operation instanceof Operation.Sale sale && sale.processor() == null))
                     expect(record, send(record, new Command.Deliver(made, SUCCEEDED, List.of())), Reply.Ok.class);
             }
         }

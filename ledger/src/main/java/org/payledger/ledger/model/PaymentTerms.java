@@ -29,11 +29,13 @@ public record PaymentTerms(@Nullable String processor, @Nullable String customer
     }
 
     public static PaymentTerms of(Operation.Payment operation) {
-        return new PaymentTerms(operation.customer(), operation.merchant(), operation.amount(), operation.fee(), operation.currency());
+        return new PaymentTerms(operation.customer(), operation.merchant(), operation.amount(), operation.fee(),
+                operation.currency());
     }
 
     public static PaymentTerms of(Operation.Sale operation) {
-        return new PaymentTerms(operation.processor(), operation.customer(), operation.splits(), operation.itemized(), operation.currency(),
+        return new PaymentTerms(operation.processor(), operation.customer(), operation.splits(), operation.itemized(),
+                operation.currency(),
                 operation.flags());
     }
 

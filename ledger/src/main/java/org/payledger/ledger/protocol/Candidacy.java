@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param kept the same with what it keeps of that, or null until it knows
  * @param accepted the force requests of the other copies beside which it has passed every check
  */
-public record Candidacy(long forceRequest, List<Deed> deeds, List<Tail.Lapse> lapses, List<NewRow> rows, Milestones whole,
+public record Candidacy(long forceRequest, List<Deed> deeds, List<Tail.Lapse> lapses, List<NewRow> rows,
+        Milestones whole,
         @Nullable Milestones kept, List<Long> accepted) {
     public int shard() {
         return whole.shard();

@@ -34,7 +34,8 @@ public sealed interface Command {
     @Tag(2)
     record Execute(KeyHash key, long reservationTime, Operation operation, List<Fact> early,
             List<Evidence> evidence, @Since(Actor.SINCE) @Nullable Actor actor) implements Command {
-        public Execute(KeyHash key, long reservationTime, Operation operation, List<Fact> early, List<Evidence> evidence) {
+        public Execute(KeyHash key, long reservationTime, Operation operation, List<Fact> early,
+                List<Evidence> evidence) {
             this(key, reservationTime, operation, early, evidence, null);
         }
     }

@@ -79,7 +79,8 @@ public record Milestones(int shard, boolean isCopy, Recovery recovery, List<Forc
      * @param forceRequests the ids of all force requests under which it has answered
      * @param replacedMicros the time of the earliest reservation that the later entries replaced
      */
-    public Milestones asCopy(Milestones committed, Milestones unupgraded, List<Long> forceRequests, long replacedMicros) {
+    public Milestones asCopy(Milestones committed, Milestones unupgraded, List<Long> forceRequests,
+            long replacedMicros) {
         boolean isOld = recovery.duty == Duty.OLD_MENDING || committed.recovery.duty == Duty.OLD_MENDING;
         // Other force requests read only the committed rows, which cannot vouch for any reservation of slots that arrived after them.
         long sound = hasArrivalsBeyond(committed)
@@ -92,7 +93,8 @@ public record Milestones(int shard, boolean isCopy, Recovery recovery, List<Forc
                 || (unupgraded.moves.steps().isEmpty() && !unupgraded.moves.slots().equals(committed.moves.slots()));
         boolean wasJudged = forcings.stream().anyMatch(forcing -> forcing.shard() == shard && forcing.isForceRequest());
         return new Milestones(shard, true, new Recovery(isOld ? Duty.OLD_MENDING : Duty.KEYS_AND_ACCOUNTS, true, sound),
-                Stream.concat(forcings.stream(), forceRequests.stream().map(id -> new Forcing(shard, id, true))).distinct()
+                Stream.concat(forcings.stream(), forceRequests.stream().map(id -> new Forcing(shard, id, true)))
+                        .distinct()
                         .toList(),
                 handovers, moves, isEnding,
                 new Older(committed.older.areAllHeld || wasJudged, older.oldLossMicros, older.forcedQuorums,

@@ -21,9 +21,9 @@ import org.payledger.ledger.model.Register;
 import org.payledger.ledger.model.ShardStatus;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.Total;
-import org.payledger.ledger.model.tracking.Tracked;
 import org.payledger.ledger.model.Transaction;
 import org.payledger.ledger.model.Turnover;
+import org.payledger.ledger.model.tracking.Tracked;
 
 /** A shard's answer to a command or query. A returned cursor is empty when there is no more. */
 public sealed interface Reply {

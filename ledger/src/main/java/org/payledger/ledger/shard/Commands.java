@@ -17,7 +17,6 @@ import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Doubt;
 import org.payledger.ledger.protocol.Evidence;
 import org.payledger.ledger.protocol.Frames;
-import org.payledger.ledger.protocol.flat.KeyedCommand;
 import org.payledger.ledger.protocol.Link;
 import org.payledger.ledger.protocol.Move;
 import org.payledger.ledger.protocol.Referral;
@@ -25,6 +24,7 @@ import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.protocol.SuccessNotice;
 import org.payledger.ledger.protocol.UncheckedStop;
 import org.payledger.ledger.protocol.Volume;
+import org.payledger.ledger.protocol.flat.KeyedCommand;
 import org.payledger.ledger.shard.state.Evicted;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.shard.state.RuleVersion;
@@ -210,7 +210,8 @@ final class Commands {
                 state.charges.isInIndex(set.name()) ? state.charges.setIndexRow(set) : setRegister(set);
             case Command.FileCharge file -> state.charges.file(file);
             case Command.RebuildReservations rebuildReservations -> state.lost.rebuildReservations(rebuildReservations,
-                    (key, reservation) -> state.moves.rebuildReservations(rebuildReservations.doubt(), key, reservation));
+                    (key, reservation) -> state.moves.rebuildReservations(rebuildReservations.doubt(), key,
+                            reservation));
             case Command.Fence(Doubt doubt) -> {
                 state.backfill.allowFor(doubt);
                 yield state.fences.putUp(doubt);

@@ -91,7 +91,8 @@ public final class ComparedQueries {
         return switch (query) {
             case Query.HomeOf _,Query.PartOf _,Query.OutlineOf _,Query.SharesOf _,Query.BalanceAt _,Query.Homes _ ->
                 true;
-            case Query.Find _,Query.FindSmall _,Query.FindKey _,Query.ReservationOf _,Query.Timeline _,Query.SealAt _ -> true;
+            case Query.Find _,Query.FindSmall _,Query.FindKey _,Query.ReservationOf _,Query.Timeline _,Query.SealAt _ ->
+                true;
             case Query.Indexed _,Query.Summing _,Query.ChargeIndex _,Query.ChargeFile _,Query.ListedUse _ -> true;
             case Query.Entries _,Query.EarlierEntries _,Query.Records _,Query.Cases _,Query.GetRegister _ -> true;
             case Query.HomeAndSales _,Query.PartAndSales _ -> true;

@@ -9,10 +9,10 @@ import java.util.function.Function;
 import org.payledger.codec.Decoder;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.SlotMap;
-import org.payledger.ledger.protocol.KeyReservation;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Deed;
 import org.payledger.ledger.protocol.Frames;
+import org.payledger.ledger.protocol.KeyReservation;
 import org.payledger.ledger.protocol.Milestones;
 import org.payledger.ledger.protocol.NewRow;
 import org.payledger.ledger.protocol.Tail;
@@ -57,7 +57,8 @@ public final class TailRehearsal {
     private Tail run(List<Entry> entries, List<Long> forceRequests) {
         long after = copy.clock();
         Milestones committed = copy.milestones();
-        List<Milestones> milestones = new ArrayList<>(List.of(copy.milestonesAsCopy(committed, committed, forceRequests)));
+        List<Milestones> milestones = new ArrayList<>(
+                List.of(copy.milestonesAsCopy(committed, committed, forceRequests)));
         Milestones unupgraded = committed;
         for (int number = 0; number < entries.size(); number++) {
             if (!apply(number, entries.get(number))) break;
@@ -76,7 +77,8 @@ public final class TailRehearsal {
     private boolean apply(int number, Entry entry) {
         long before = copy.clock();
         SlotMap slotsBefore = copy.slots();
-        List<Attempt> undecided = attemptsOf(entry).stream().filter(attempt -> decidedReservation(attempt) == 0).toList();
+        List<Attempt> undecided = attemptsOf(entry).stream().filter(attempt -> decidedReservation(attempt) == 0)
+                .toList();
         copy.state.book.watcher = (id, kind, currency, isHome) -> rows
                 .add(new NewRow(number, id, kind, currency, isHome));
         int forcedQuorums = copy.forcedQuorums();

@@ -41,7 +41,8 @@ final class BlockingTest extends CardScript {
                 new Operation.Capture(hold.id(), 1, 0, Metadata.NONE),
                 new Operation.Transfer(ann, BANK, 5, USD, Metadata.NONE, IfShort.MOVE_LESS),
                 // This one runs on the other payer's home.
-                new Operation.Legs(List.of(new Leg(ann, USD, -1), new Leg(customer(2, 10), USD, -2), new Leg(shop, USD, 3)),
+                new Operation.Legs(
+                        List.of(new Leg(ann, USD, -1), new Leg(customer(2, 10), USD, -2), new Leg(shop, USD, 3)),
                         Metadata.NONE));
         debits.forEach(this::assertBlocked);
         assertBlocked(transfer(ann, BANK, 1_000_000));

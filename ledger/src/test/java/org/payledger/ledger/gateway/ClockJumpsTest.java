@@ -196,7 +196,8 @@ final class ClockJumpsTest extends LedgerScript {
     @ParameterizedTest
     @CsvSource({"0, 0", "0, 1", "1, 0", "1, 1", "1, 3"})
     void afterDowntimeNoDebitIsRefusedThatTheExpiredHoldWouldPay(int holdShard, int debitShard) {
-        value(submit(on(holdShard, "hold"), new Operation.Hold(ann, merchant(holdShard), 100, USD, 600, Metadata.NONE)));
+        value(submit(on(holdShard, "hold"),
+                new Operation.Hold(ann, merchant(holdShard), 100, USD, 600, Metadata.NONE)));
         hold(30 * 86_400);
         stopFor(DAY);
         String payee = create(on(debitShard, "payee"), AccountKind.CUSTOMER, USD, 0, 0);

@@ -14,8 +14,8 @@ import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
-import org.payledger.ledger.model.tracking.Sequel;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.model.tracking.Sequel;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.shard.state.RuleVersion;
 

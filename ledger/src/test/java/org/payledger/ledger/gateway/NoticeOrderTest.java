@@ -32,9 +32,9 @@ import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.PaymentTerms;
-import org.payledger.ledger.model.tracking.PaymentView;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
+import org.payledger.ledger.model.tracking.PaymentView;
 import org.payledger.ledger.shard.state.RuleVersion;
 
 /** A payment's money and exceptions depend on its notices and refunds, and not on their order or repetition. */

@@ -17,8 +17,8 @@ import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
-import org.payledger.ledger.model.tracking.Sequel;
 import org.payledger.ledger.model.TransactionId;
+import org.payledger.ledger.model.tracking.Sequel;
 
 final class OperationsTest extends LedgerScript {
     private final String ann = create("ann", AccountKind.CUSTOMER, USD, 1000, 50);
@@ -36,7 +36,8 @@ final class OperationsTest extends LedgerScript {
             """)
     void paymentRules(String customer, String merchant, long amount, String currency,
             Refusal.@Nullable Reason expected) {
-        Outcome<Recorded> outcome = submit(new Operation.Payment(customer, merchant, amount, 0, currency, Metadata.NONE));
+        Outcome<Recorded> outcome = submit(
+                new Operation.Payment(customer, merchant, amount, 0, currency, Metadata.NONE));
         assertThat(outcome instanceof Outcome.Refused ? reason(outcome) : null).isEqualTo(expected);
         assertThat(balance(shop)).isEqualTo(expected == null ? amount : 0);
     }

@@ -27,7 +27,8 @@ final class PaymentFlagsTest extends TermsScript {
 
     /** For 1000, with a fee of 100. A wallet's runs on its customer's shard. */
     private Operation sale(@Nullable String customer, PaymentFlags flags) {
-        return new Operation.Sale(List.of(new Split(shop, 1000, 100)), false, customer == null ? "acme" : null, customer,
+        return new Operation.Sale(List.of(new Split(shop, 1000, 100)), false, customer == null ? "acme" : null,
+                customer,
                 USD, Metadata.NONE, flags);
     }
 
@@ -62,8 +63,9 @@ final class PaymentFlagsTest extends TermsScript {
         notify(applied(sale(payer(1), KEEP_FEE)), Fact.Type.PAYMENT_FAILED, "", 0);
         assertThat(List.of(balance(shop), balance(FEES))).containsExactly(0L, 0L);
         String other = merchant(1);
-        Recorded cart = applied(new Operation.Sale(List.of(new Split(shop, 6000, 600), new Split(other, 4000, 200)), true,
-                "acme", null, USD, Metadata.NONE, KEEP_FEE));
+        Recorded cart = applied(
+                new Operation.Sale(List.of(new Split(shop, 6000, 600), new Split(other, 4000, 200)), true,
+                        "acme", null, USD, Metadata.NONE, KEEP_FEE));
         notify(cart, captured("ch", 5000));
         applied(refund(cart, "re", 1000, null, shop));
         assertThat(List.of(balance(shop), balance(other), balance(FEES))).containsExactly(1700L, 1900L, 400L);

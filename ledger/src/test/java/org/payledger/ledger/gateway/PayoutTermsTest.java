@@ -65,7 +65,8 @@ final class PayoutTermsTest extends TermsScript {
         applied(new Operation.SetTerms(rich, new PayoutTerms(3, 0, 0), Metadata.NONE));
         applied(payment(payer(1), rich, 1000, 0));
         Recorded gift = applied(transfer(payer(1), rich, 20));
-        assertThat(moved(new Operation.Transfer(rich, BANK, 9999, USD, Metadata.NONE, IfShort.MOVE_LESS))).isEqualTo(370);
+        assertThat(moved(new Operation.Transfer(rich, BANK, 9999, USD, Metadata.NONE, IfShort.MOVE_LESS)))
+                .isEqualTo(370);
         assertRefused(new Operation.Reversal(gift.id(), Metadata.NONE));
     }
 

@@ -20,9 +20,9 @@ import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
-import org.payledger.ledger.model.tracking.PaymentView;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.model.tracking.PaymentView;
 import org.payledger.ledger.protocol.Command;
 
 /** Notices name a key that may have made an earlier payment, whose reservation has expired. */

@@ -22,10 +22,10 @@ import org.payledger.ledger.model.IfShort;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
-import org.payledger.ledger.model.tracking.PaymentView;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.Split;
+import org.payledger.ledger.model.tracking.PaymentView;
 import org.payledger.ledger.shard.state.RuleVersion;
 
 /** What each seller of a cart bears follows from the set of its requests and facts, and not from their order. */
@@ -104,7 +104,8 @@ final class SellersOrderTest {
             ledger.version = version;
             ledger.await(
                     ledger.gateway.createAccount(new AccountDefinition("pots", AccountKind.MERCHANT, "USD", 0, 0)));
-            payment = LedgerScript.value(ledger.submit(new Operation.Sale(CART, true, null, "ann", "USD", Metadata.NONE)));
+            payment = LedgerScript
+                    .value(ledger.submit(new Operation.Sale(CART, true, null, "ann", "USD", Metadata.NONE)));
         }
 
         /** Beside the steps of a {@link Story}, {@code payout} empties the account of the second seller. */

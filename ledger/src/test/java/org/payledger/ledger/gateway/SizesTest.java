@@ -41,7 +41,8 @@ final class SizesTest extends LedgerScript {
     @Test
     void aBatchOfSmallRequestsWithLargeAnswersFinishesWhenItsRemainderIsSentAgain() {
         List<Recorded> holds = new ArrayList<>();
-        IntStream.range(0, COUNT).forEach(_ -> holds.add(applied(new Operation.Hold(ann, shop, 10, USD, 600, LARGEST))));
+        IntStream.range(0, COUNT)
+                .forEach(_ -> holds.add(applied(new Operation.Hold(ann, shop, 10, USD, 600, LARGEST))));
         for (int round = 0; round < 3; round++) {
             List<CompletableFuture<Outcome<Recorded>>> voids = holds.stream()
                     .map(hold -> gateway.submit("{" + ann + "}" + hold.position(), new Operation.Release(hold.id())))

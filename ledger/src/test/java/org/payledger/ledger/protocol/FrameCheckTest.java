@@ -2,7 +2,6 @@ package org.payledger.ledger.protocol;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.payledger.ledger.protocol.flat.FrameCheck;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -16,6 +15,7 @@ import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.protocol.flat.FrameCheck;
 
 /** That no honest frame is refused is checked by the simulation, whose shards check every frame. */
 final class FrameCheckTest {

@@ -31,11 +31,11 @@ import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.Transaction;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.protocol.Command;
-import org.payledger.ledger.protocol.flat.FrameCheck;
 import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.Outline;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.protocol.flat.FrameCheck;
 import org.payledger.ledger.shard.state.Stopwatch;
 import org.payledger.ledger.store.MemoryStore;
 
@@ -99,7 +99,8 @@ final class ShortFormsTest {
     void aPaymentWithAnActorKeepsItsShortFormAndSoDoesItsSuccess() {
         var reservation = (Command.ReserveKey) reservation(1, 3);
         var actor = new Actor(-7);
-        var named = new Command.ReserveKey(reservation.key(), reservation.fingerprint(), 0, reservation.operation(), actor);
+        var named = new Command.ReserveKey(reservation.key(), reservation.fingerprint(), 0, reservation.operation(),
+                actor);
         assertThat(FrameCheck.commands(frame(Frames.COMMANDS, named))).isEqualTo(8);
         Reply.Paid paid = (Reply.Paid) apply(named);
         TransactionId id = TransactionId.of(0, paid.position(), paid.time(), key(1).prefix());

@@ -118,14 +118,16 @@ final class Bazaar {
         cluster.call((gateway, _) -> gateway.account(account), view -> {
             long available = view.orElseThrow().available().longValueExact();
             for (int i = 1; i <= 2; i++) {
-                submit(new Operation.Transfer(account, "funding:" + USD, Math.max(1, available / i), USD, Metadata.NONE),
+                submit(new Operation.Transfer(account, "funding:" + USD, Math.max(1, available / i), USD,
+                        Metadata.NONE),
                         _ -> {});
             }
         });
     }
 
     private void pay(long amount, Consumer<Recorded> then) {
-        submit(new Operation.Payment(shopper(), merchant(), amount, random.nextLong(amount / 4 + 1), USD, Metadata.NONE),
+        submit(new Operation.Payment(shopper(), merchant(), amount, random.nextLong(amount / 4 + 1), USD,
+                Metadata.NONE),
                 then);
     }
 

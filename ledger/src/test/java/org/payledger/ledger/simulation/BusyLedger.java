@@ -96,7 +96,8 @@ final class BusyLedger {
         Metadata none = Metadata.NONE;
         int kind = random.nextInt(20);
         if (kind < 2) return new Operation.Transfer("funding:USD", customer, amount, USD, none);
-        if (kind < 6) return new Operation.Transfer(pick(List.of(merchant, "fees:USD")), "funding:USD", amount, USD, none);
+        if (kind < 6)
+            return new Operation.Transfer(pick(List.of(merchant, "fees:USD")), "funding:USD", amount, USD, none);
         if (kind == 6) {
             return new Operation.Legs(List.of(new Leg(customer, USD, -amount), new Leg(merchant, USD, -amount / 2 - 1),
                     new Leg("fees:USD", USD, amount + amount / 2 + 1)), none);

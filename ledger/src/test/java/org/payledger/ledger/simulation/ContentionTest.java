@@ -119,7 +119,8 @@ final class ContentionTest {
             payments.add(((Outcome.Applied<Recorded>) paid).value().id());
         }
         world.await(
-                gateway.submit("out", new Operation.Transfer("shop", "funding:USD", 90L * PAYMENTS, "USD", Metadata.NONE)));
+                gateway.submit("out",
+                        new Operation.Transfer("shop", "funding:USD", 90L * PAYMENTS, "USD", Metadata.NONE)));
         world.await(gateway.submit("fees",
                 new Operation.Transfer("fees:USD", "funding:USD", 10L * PAYMENTS, "USD", Metadata.NONE)));
 
@@ -131,7 +132,8 @@ final class ContentionTest {
             Fact fact = new Fact(Fact.Type.REFUND_SUCCEEDED, "r", world.random.nextLong(10, 101));
             boolean keyed = i % 3 == 0;
             world.scheduler.after(world.random.nextLong(1_000_000), () -> clients.call(any -> keyed
-                    ? any.submit(key, new Operation.Refund(payment, "r", fact.amount(), Metadata.NONE)).thenApply(_ -> true)
+                    ? any.submit(key, new Operation.Refund(payment, "r", fact.amount(), Metadata.NONE))
+                            .thenApply(_ -> true)
                     : any.notify(payment, fact).thenApply(_ -> true), _ -> {}));
         }
         world.pass(1_000_000);

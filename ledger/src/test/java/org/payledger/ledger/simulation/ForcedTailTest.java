@@ -110,7 +110,8 @@ final class ForcedTailTest extends ForcedLedger {
     void aSecondStepIsCutIfItsReservationHasSinceBeenRenewed(boolean renewalIsInATailToo) {
         int known = warmUpThePayersShard();
         applied(key, payment);
-        var reservation = (Command.ReserveKey) loser.commands().filter(Command.ReserveKey.class::isInstance).toList().getLast();
+        var reservation = (Command.ReserveKey) loser.commands().filter(Command.ReserveKey.class::isInstance).toList()
+                .getLast();
         long reserved = ((Reply.Reserved) world.send(LOSER, reservation)).time();
         int beforeTheRenewal = loser.entries();
         world.send(LOSER, new Command.Renew(reservation, reserved));

@@ -42,7 +42,8 @@ final class GuessedTagTest extends ForcedLedger {
 
     @ParameterizedTest
     @CsvSource({"V0_3,false", "V0_3,true", "V0_5,false", "V0_5,true"})
-    void aRefundThatIsNotKnownToBeCommittedIsReplayedAfterARival(RuleVersion ofThePayment, boolean losesTheReservation) {
+    void aRefundThatIsNotKnownToBeCommittedIsReplayedAfterARival(RuleVersion ofThePayment,
+            boolean losesTheReservation) {
         assertRefundedOnce(ofThePayment, true, losesTheReservation);
     }
 
@@ -238,7 +239,8 @@ final class GuessedTagTest extends ForcedLedger {
                 world.await(gateway.notify(paid, Fact.SUCCEEDED));
                 yield new Operation.Refund(paid, "", 10, Metadata.NONE);
             }
-            case VOID -> new Operation.Release(applied(key, new Operation.Hold(cy, shop, 100, USD, 3600, Metadata.NONE)));
+            case VOID ->
+                new Operation.Release(applied(key, new Operation.Hold(cy, shop, 100, USD, 3600, Metadata.NONE)));
             case REVERSAL -> new Operation.Reversal(applied(key, deposit), Metadata.NONE);
         };
     }

@@ -97,7 +97,8 @@ final class LostReservationsTest {
         submit(new Operation.Refund(paid, "re_own", 10, NOTE, IfShort.OWE, shop));
         submit(new Operation.Reversal(submit(new Operation.Transfer(ann, "fees:USD", 5, USD, NOTE, IfShort.OWE)), NOTE,
                 IfShort.OWE));
-        submit(new Operation.Capture(submit(new Operation.Hold(ann, shop, 50, USD, 600, NOTE, "acme")), 40, 1, Metadata.NONE,
+        submit(new Operation.Capture(submit(new Operation.Hold(ann, shop, 50, USD, 600, NOTE, "acme")), 40, 1,
+                Metadata.NONE,
                 splits));
         submit(new Operation.Transfer(ann, "funding:USD", 50, USD, NOTE, IfShort.MOVE_LESS, 7L));
         submit(new Operation.Transfer(ann, "funding:USD", 5_000_000, USD, NOTE, IfShort.MOVE_LESS));
@@ -181,7 +182,8 @@ final class LostReservationsTest {
     }
 
     private TransactionId submit(String key, Operation operation) {
-        Recorded recorded = ((Outcome.Applied<Recorded>) world.linked(world.await(gateway.submit(key, operation)))).value();
+        Recorded recorded = ((Outcome.Applied<Recorded>) world.linked(world.await(gateway.submit(key, operation))))
+                .value();
         assertThat(recorded.shard()).isEqualTo(SURVIVOR);
         done.put(key, new Done(operation, recorded));
         return recorded.id();

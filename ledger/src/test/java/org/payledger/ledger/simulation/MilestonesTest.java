@@ -25,13 +25,13 @@ import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Register;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.TransactionId;
-import org.payledger.ledger.protocol.KeyReservation;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Consignment;
 import org.payledger.ledger.protocol.Doubt;
 import org.payledger.ledger.protocol.Evidence;
 import org.payledger.ledger.protocol.Forcing;
 import org.payledger.ledger.protocol.Frames;
+import org.payledger.ledger.protocol.KeyReservation;
 import org.payledger.ledger.protocol.Mended;
 import org.payledger.ledger.protocol.Move;
 import org.payledger.ledger.protocol.Parcel;
@@ -110,7 +110,8 @@ final class MilestonesTest extends ForcedLedger {
         open(RuleVersion.LATEST);
         move(SlotMap.slotOf(shop), THIRD);
         loser.goBackTo(surviving);
-        assertThat(world.requestForce(Map.of(THIRD, third.entries())).orElse("obeyed")).contains("shard 0 runs without");
+        assertThat(world.requestForce(Map.of(THIRD, third.entries())).orElse("obeyed"))
+                .contains("shard 0 runs without");
     }
 
     @Test
@@ -191,7 +192,8 @@ final class MilestonesTest extends ForcedLedger {
     void anOldDeposedLeaderWithOnlyAPartOfAnAccountDoesNotActAsItsHome() {
         open(RuleVersion.V0_3);
         world.await(gateway.createAccount(bob));
-        Operation both = new Operation.Legs(List.of(new Leg(ann, USD, -9), new Leg(bob.id(), USD, -1), new Leg(shop, USD, 10)),
+        Operation both = new Operation.Legs(
+                List.of(new Leg(ann, USD, -9), new Leg(bob.id(), USD, -1), new Leg(shop, USD, 10)),
                 Metadata.NONE);
         applied("{" + ann + "}both", both);
         Command ask = loser.commands().filter(Command.Ask.class::isInstance).findFirst().orElseThrow();
@@ -297,7 +299,8 @@ final class MilestonesTest extends ForcedLedger {
         int unpaid = survivor.entries();
         openAndPayBob();
         deposed.takeOver();
-        assertThat(world.requestForce(isPaidInATail ? Map.of(LOSER, surviving, SURVIVOR, unpaid) : Map.of(LOSER, surviving)))
+        assertThat(world
+                .requestForce(isPaidInATail ? Map.of(LOSER, surviving, SURVIVOR, unpaid) : Map.of(LOSER, surviving)))
                 .isEmpty();
         mend();
         assertThat(world.await(gateway.createAccount(bob))).isEqualTo(new Outcome.Applied<>(bob, false));
@@ -317,7 +320,8 @@ final class MilestonesTest extends ForcedLedger {
         int unopened = loser.entries();
         world.await(gateway.createAccount(new AccountDefinition(bob.id(), AccountKind.CUSTOMER, "EUR", 1000, 0)));
         deposed.takeOver();
-        assertThat(world.requestForce(isOpenedInATail ? Map.of(LOSER, unopened, SURVIVOR, unpaid) : Map.of(SURVIVOR, unpaid)))
+        assertThat(world
+                .requestForce(isOpenedInATail ? Map.of(LOSER, unopened, SURVIVOR, unpaid) : Map.of(SURVIVOR, unpaid)))
                 .isEmpty();
         mend();
         assertThat(balance(bob.id())).isEqualTo(1000);
@@ -405,7 +409,8 @@ final class MilestonesTest extends ForcedLedger {
         loser.loseAllBut(surviving);
         Doubt doubt = Objects.requireNonNull(((Reply.Doubting) world.ask(LOSER, new Query.Doubts())).doubt());
         world.send(LOSER, new Command.ResumeMove(lost, Reply.MoveHistory.Stage.RECEIVED),
-                new Command.RebuildReservations(doubt, List.of(), true), new Command.EndMove(lost), Mended.set(Register.UNSET, 1));
+                new Command.RebuildReservations(doubt, List.of(), true), new Command.EndMove(lost),
+                Mended.set(Register.UNSET, 1));
         applied(key, new Operation.Transfer("funding:USD", bob.id(), 50, USD, Metadata.NONE));
         mend();
         third.loseAllBut(third.entries());

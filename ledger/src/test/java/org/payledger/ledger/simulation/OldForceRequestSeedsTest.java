@@ -61,7 +61,8 @@ final class OldForceRequestSeedsTest {
         // In the first chosen seed, a search goes on across a further loss, which has taken the record of where the loss began.
         // In the second, a slot returns to a shard that has kept a lost reservation of a key which a deposed leader paid.
         play(LongStream.concat(StorySeeds.oneIn(20), LongStream.of(8_001_595, 9_210_163)),
-                seed -> new OldForceRequestStory(seed, seed % 4 == 3).withPausedNode().withClocksAhead().withDeposedLeaders());
+                seed -> new OldForceRequestStory(seed, seed % 4 == 3).withPausedNode().withClocksAhead()
+                        .withDeposedLeaders());
     }
 
     @Test

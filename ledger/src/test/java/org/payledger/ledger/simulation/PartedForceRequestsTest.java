@@ -42,7 +42,8 @@ final class PartedForceRequestsTest extends ForcedLedger {
         surviving = loser.entries();
         port.resume();
         world.await(sent);
-        var reservation = (Command.ReserveKey) second.commands().filter(Command.ReserveKey.class::isInstance).toList().getLast();
+        var reservation = (Command.ReserveKey) second.commands().filter(Command.ReserveKey.class::isInstance).toList()
+                .getLast();
         long reserved = ((Reply.Reserved) world.send(SURVIVOR, reservation)).time();
         int told = second.entries();
         world.send(SURVIVOR, new Command.Renew(reservation, reserved));
@@ -142,7 +143,8 @@ final class PartedForceRequestsTest extends ForcedLedger {
         loser.goBackTo(surviving);
         third.goBackTo(told);
         unforced.takeOver();
-        var forceRequest = new SimulatedForceRequest(world, Map.of(LOSER, surviving, SURVIVOR, unforced.committed, THIRD, told));
+        var forceRequest = new SimulatedForceRequest(world,
+                Map.of(LOSER, surviving, SURVIVOR, unforced.committed, THIRD, told));
         List.of(LOSER, SURVIVOR, THIRD, LOSER, SURVIVOR, THIRD).forEach(forceRequest::hear);
         forceRequest.obey(LOSER, (Inquest.Obey) forceRequest.hear(LOSER));
         second.returnUnforced(unforced);

@@ -64,7 +64,8 @@ final class RestoreTest {
         send(new Operation.Refund(captured, "re_1", 10, NONE));
         send(new Operation.Release(send(hold())));
         send(new Operation.Reversal(send(new Operation.Transfer("ann", "shop", 7, USD, NONE)), NONE));
-        send(new Operation.Reversal(send(new Operation.Legs(List.of(new Leg("ann", USD, -9), new Leg("shop", USD, 9)), NONE)),
+        send(new Operation.Reversal(
+                send(new Operation.Legs(List.of(new Leg("ann", USD, -9), new Leg("shop", USD, 9)), NONE)),
                 NONE));
         List<Object> before = accounts();
 

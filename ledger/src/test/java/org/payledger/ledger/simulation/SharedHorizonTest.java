@@ -18,8 +18,8 @@ import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.SlotMap;
-import org.payledger.ledger.model.tracking.Tracked;
 import org.payledger.ledger.model.TransactionId;
+import org.payledger.ledger.model.tracking.Tracked;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Doubt;
 import org.payledger.ledger.protocol.Query;
@@ -160,7 +160,8 @@ final class SharedHorizonTest extends ForcedLedger {
     @Test
     void aSearchForLostReservationsLeavesOutAForgottenResultThatIsStillStored() {
         payAt(RuleVersion.LATEST);
-        Query search = new Query.ImpliedReservations(new Doubt(LOSER, 1, 0, world.genesis, 1L), Long.MAX_VALUE, new byte[0]);
+        Query search = new Query.ImpliedReservations(new Doubt(LOSER, 1, 0, world.genesis, 1L), Long.MAX_VALUE,
+                new byte[0]);
         assertThat(((Reply.Parcels) world.ask(SURVIVOR, search)).parcels()).hasSize(1);
         Runnable putBack = keepResults(SURVIVOR);
         world.age(33 * DAY);

@@ -17,9 +17,9 @@ import org.payledger.ledger.gateway.calls.ShardPort;
 import org.payledger.ledger.gateway.janitor.Janitor;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Command;
-import org.payledger.ledger.protocol.flat.FrameCheck;
 import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.Tail;
+import org.payledger.ledger.protocol.flat.FrameCheck;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.shard.TailRehearsal;
 import org.payledger.ledger.shard.recovery.LostReservations;
@@ -127,7 +127,8 @@ final class SimulatedShard {
     private long soundMicros;
 
     /** @param forceRequest has the log forced, of which so many entries are known to be committed */
-    SimulatedShard(Function<Store, Shard> open, IntConsumer forceRequest, Scheduler scheduler, SplittableRandom random) {
+    SimulatedShard(Function<Store, Shard> open, IntConsumer forceRequest, Scheduler scheduler,
+            SplittableRandom random) {
         this.forceRequest = forceRequest;
         this.open = open;
         this.scheduler = scheduler;
@@ -262,8 +263,10 @@ final class SimulatedShard {
             int forced = follower.forcedQuorums();
             begin(i, follower);
             log.get(i).finishOn(follower);
-            boolean namesOldForceRequest = forced > 0 && circumstances.get(i).version != circumstances.get(i - 1).version;
-            if (namesOldForceRequest || forced != follower.forcedQuorums() || !slots.equals(follower.slots())) last = i + 1;
+            boolean namesOldForceRequest = forced > 0
+                    && circumstances.get(i).version != circumstances.get(i - 1).version;
+            if (namesOldForceRequest || forced != follower.forcedQuorums() || !slots.equals(follower.slots()))
+                last = i + 1;
         }
         return last;
     }

@@ -85,7 +85,8 @@ final class StandardMix {
 
     private void pay(int merchant, String key, long amount) {
         long fee = 30 + amount * 29 / 1000;
-        Operation operation = new Operation.Payment(customer(random.nextInt(customers)), merchant(merchant), amount, fee, "USD",
+        Operation operation = new Operation.Payment(customer(random.nextInt(customers)), merchant(merchant), amount,
+                fee, "USD",
                 Metadata.NONE);
         flows[merchant].creditsSent += amount - fee;
         request("payment", 0, gateway -> gateway.submit(key, operation), outcome -> {

@@ -112,7 +112,8 @@ final class StepCountTest {
 
     private CompletableFuture<Void> pay(Gateway gateway) {
         int found = Arrays.binarySearch(weights, random.nextDouble(weights[MERCHANTS - 1]));
-        Operation operation = new Operation.Payment("c" + random.nextInt(CUSTOMERS), "m" + (found < 0 ? -found - 1 : found), 100, 3,
+        Operation operation = new Operation.Payment("c" + random.nextInt(CUSTOMERS),
+                "m" + (found < 0 ? -found - 1 : found), 100, 3,
                 "USD", Metadata.NONE);
         return gateway.submit("k" + sent++, operation).thenAccept(outcome -> {
             if (outcome instanceof Outcome.Applied) applied++;

@@ -145,7 +145,8 @@ final class Survivors {
             known.put(number, left.getFirst().known);
             committed.put(number, List.copyOf(shard.log.subList(0, left.getFirst().due)));
         });
-        Optional<String> refusal = new SimulatedForceRequest(world, known).give(() -> random.nextInt(8) == 0, meanwhile);
+        Optional<String> refusal = new SimulatedForceRequest(world, known).give(() -> random.nextInt(8) == 0,
+                meanwhile);
         committed.forEach((shard, entries) -> assertThat(
                 world.shards.get(shard).log.stream().limit(entries.size()).toList().equals(entries))
                 .as("shard " + shard + " keeps its committed entries").isTrue());

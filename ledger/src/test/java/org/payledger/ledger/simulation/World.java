@@ -256,9 +256,10 @@ public final class World {
         Frames.start(out);
         while (in.hasMore()) {
             Command command = Frames.COMMANDS.read(in);
-            Frames.COMMANDS.write(out, command instanceof Command.ReserveKey(var key, var fingerprint, int executor, _, _)
-                    ? new Command.ReserveKey(key, fingerprint, executor, null)
-                    : command);
+            Frames.COMMANDS.write(out,
+                    command instanceof Command.ReserveKey(var key, var fingerprint, int executor, _, _)
+                            ? new Command.ReserveKey(key, fingerprint, executor, null)
+                            : command);
         }
         return Frames.finish(out, clock);
     }

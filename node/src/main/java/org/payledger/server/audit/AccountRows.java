@@ -1,11 +1,11 @@
 package org.payledger.server.audit;
 
-import org.payledger.server.audit.findings.Finding;
-import org.payledger.server.audit.findings.Findings;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Codec;
 import org.payledger.codec.MalformedException;
 import org.payledger.ledger.shard.accounts.AccountRow;
+import org.payledger.server.audit.findings.Finding;
+import org.payledger.server.audit.findings.Findings;
 
 /** Decodes the rows of accounts, where one that makes no sense is a finding and not a failure. */
 final class AccountRows {

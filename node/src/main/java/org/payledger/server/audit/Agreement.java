@@ -1,7 +1,5 @@
 package org.payledger.server.audit;
 
-import org.payledger.server.audit.findings.Finding;
-import org.payledger.server.audit.findings.Findings;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.Arrays;
@@ -13,6 +11,8 @@ import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.shard.state.Evicted;
 import org.payledger.ledger.shard.state.Header;
 import org.payledger.ledger.shard.state.HotReader;
+import org.payledger.server.audit.findings.Finding;
+import org.payledger.server.audit.findings.Findings;
 
 /**
  * Compares a journal with another replica's. A seal holds the hash of all before it, so one record settles the whole.

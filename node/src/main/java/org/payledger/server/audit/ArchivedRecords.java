@@ -1,13 +1,13 @@
 package org.payledger.server.audit;
 
-import org.payledger.server.audit.findings.Finding;
-import org.payledger.server.audit.findings.Findings;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.protocol.Volume;
 import org.payledger.ledger.shard.state.HotReader;
+import org.payledger.server.audit.findings.Finding;
+import org.payledger.server.audit.findings.Findings;
 import org.payledger.server.objects.BadObject;
 import org.payledger.server.volumes.VolumeCache;
 import org.payledger.server.volumes.VolumeFiles;

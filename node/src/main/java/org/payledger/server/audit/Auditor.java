@@ -1,12 +1,5 @@
 package org.payledger.server.audit;
 
-import org.payledger.server.audit.findings.AuditStatus;
-import org.payledger.server.audit.findings.Finding;
-import org.payledger.server.audit.findings.Findings;
-import org.payledger.server.audit.findings.KeptFindings;
-import org.payledger.server.audit.findings.LoggedFindings;
-import org.payledger.server.audit.findings.Unchecked;
-import org.payledger.server.audit.pace.RoundPace;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.UncheckedIOException;
@@ -24,6 +17,13 @@ import org.payledger.consensus.Origin;
 import org.payledger.ledger.model.Ids;
 import org.payledger.net.Network;
 import org.payledger.runtime.LowPriority;
+import org.payledger.server.audit.findings.AuditStatus;
+import org.payledger.server.audit.findings.Finding;
+import org.payledger.server.audit.findings.Findings;
+import org.payledger.server.audit.findings.KeptFindings;
+import org.payledger.server.audit.findings.LoggedFindings;
+import org.payledger.server.audit.findings.Unchecked;
+import org.payledger.server.audit.pace.RoundPace;
 import org.payledger.server.http.Routes;
 import org.payledger.storage.DamagedStore;
 import org.payledger.storage.StoreView;

@@ -1,7 +1,5 @@
 package org.payledger.server.audit;
 
-import org.payledger.server.audit.findings.Finding;
-import org.payledger.server.audit.findings.Findings;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -14,6 +12,8 @@ import org.payledger.ledger.protocol.Era;
 import org.payledger.ledger.shard.state.HotReader;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.Table;
+import org.payledger.server.audit.findings.Finding;
+import org.payledger.server.audit.findings.Findings;
 
 /**
  * Audits an era that is about to leave the nodes, and sums it up for later audits: a {@link Sketch} of all entries up to its

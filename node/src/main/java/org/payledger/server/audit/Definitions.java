@@ -1,7 +1,5 @@
 package org.payledger.server.audit;
 
-import org.payledger.server.audit.findings.Finding;
-import org.payledger.server.audit.findings.Findings;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -19,6 +17,8 @@ import org.payledger.ledger.shard.accounts.AccountRow;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
+import org.payledger.server.audit.findings.Finding;
+import org.payledger.server.audit.findings.Findings;
 
 /** Checks what an account's row holds beside its sums: its definition, its status, its payout terms and its debt. */
 final class Definitions {

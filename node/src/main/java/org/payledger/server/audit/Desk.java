@@ -1,8 +1,5 @@
 package org.payledger.server.audit;
 
-import org.payledger.server.audit.findings.Finding;
-import org.payledger.server.audit.findings.Findings;
-import org.payledger.server.audit.findings.Unchecked;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -23,6 +20,9 @@ import org.payledger.consensus.Origin;
 import org.payledger.ledger.shard.state.HotReader;
 import org.payledger.net.Service;
 import org.payledger.runtime.LowPriority;
+import org.payledger.server.audit.findings.Finding;
+import org.payledger.server.audit.findings.Findings;
+import org.payledger.server.audit.findings.Unchecked;
 import org.payledger.storage.StoreView;
 
 /** Answers other nodes' {@link Question}s, and runs the verifications that are started on this node. */

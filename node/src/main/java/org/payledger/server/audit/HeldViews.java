@@ -1,6 +1,5 @@
 package org.payledger.server.audit;
 
-import org.payledger.server.audit.findings.Unchecked;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -8,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.payledger.server.audit.findings.Unchecked;
 import org.payledger.storage.StoreView;
 
 /** Views of this node's replicas as of given ledger times, which it keeps briefly for a comparison. Thread-safe. */

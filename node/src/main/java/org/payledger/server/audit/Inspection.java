@@ -1,9 +1,5 @@
 package org.payledger.server.audit;
 
-import org.payledger.server.audit.findings.Finding;
-import org.payledger.server.audit.findings.Findings;
-import org.payledger.server.audit.findings.Unchecked;
-import org.payledger.server.audit.pace.Courtesy;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,6 +23,10 @@ import org.payledger.ledger.shard.state.Catalogue;
 import org.payledger.ledger.shard.state.Header;
 import org.payledger.ledger.shard.state.HotReader;
 import org.payledger.ledger.store.Table;
+import org.payledger.server.audit.findings.Finding;
+import org.payledger.server.audit.findings.Findings;
+import org.payledger.server.audit.findings.Unchecked;
+import org.payledger.server.audit.pace.Courtesy;
 import org.payledger.storage.DamagedStore;
 import org.payledger.storage.StoreView;
 import org.payledger.storage.ViewTakenBack;

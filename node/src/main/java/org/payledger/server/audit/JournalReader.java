@@ -3,8 +3,6 @@ package org.payledger.server.audit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import org.payledger.server.audit.findings.Finding;
-import org.payledger.server.audit.findings.Findings;
 import java.math.BigInteger;
 import java.security.MessageDigest;
 import java.util.ArrayList;
@@ -31,6 +29,8 @@ import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.Slice;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
+import org.payledger.server.audit.findings.Finding;
+import org.payledger.server.audit.findings.Findings;
 
 /** Reads a journal in order, through any number of views. Checks each transaction's sum, and the hash chain. */
 final class JournalReader {

@@ -1,7 +1,5 @@
 package org.payledger.server.audit;
 
-import org.payledger.server.audit.findings.Finding;
-import org.payledger.server.audit.findings.Findings;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -20,12 +18,14 @@ import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.KeyReservation;
-import org.payledger.ledger.shard.keys.ReservationRow;
 import org.payledger.ledger.shard.keys.KeyResult;
+import org.payledger.ledger.shard.keys.ReservationRow;
 import org.payledger.ledger.shard.state.Catalogue;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
+import org.payledger.server.audit.findings.Finding;
+import org.payledger.server.audit.findings.Findings;
 
 /**
  * Shows that no key was paid twice. A key has one reservation, on its slot's owner, and a reservation leads to at most one
@@ -64,7 +64,8 @@ final class KeyCheck implements AutoCloseable {
         this.retainedAfter = retainedAfter;
         notes = new Piles(scratch, Long.BYTES, NOTES_PER_PILE,
                 note -> note.getLong(note.position()) >>> (NOTE_BITS + PAGE_BITS));
-        reservations = new Piles(scratch.resolveSibling(scratch.getFileName() + "-claims"), SENT_BYTES, RESERVATIONS_PER_PILE,
+        reservations = new Piles(scratch.resolveSibling(scratch.getFileName() + "-claims"), SENT_BYTES,
+                RESERVATIONS_PER_PILE,
                 reservation -> reservation.getLong(reservation.position()) >>> PERIOD_BITS);
     }
 
@@ -118,7 +119,8 @@ final class KeyCheck implements AutoCloseable {
     void forEachPileOfReservations(Consumer<byte[]> visitor) {
         reservations.forEachPile(pile -> {
             var parcels = new ByteArrayOutputStream();
-            pile.forEach(reservation -> parcels.write(reservation.array(), reservation.arrayOffset() + reservation.position(), SENT_BYTES));
+            pile.forEach(reservation -> parcels.write(reservation.array(),
+                    reservation.arrayOffset() + reservation.position(), SENT_BYTES));
             visitor.accept(parcels.toByteArray());
         });
     }

@@ -1,7 +1,5 @@
 package org.payledger.server.audit;
 
-import org.payledger.server.audit.findings.Finding;
-import org.payledger.server.audit.findings.Findings;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Codec;
@@ -10,6 +8,8 @@ import org.payledger.ledger.model.Entry;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.shard.state.HotReader;
 import org.payledger.ledger.shard.state.RowKeys;
+import org.payledger.server.audit.findings.Finding;
+import org.payledger.server.audit.findings.Findings;
 
 /**
  * Checks the stored past balances, which it is shown in key order: each is the one before it plus the entries between

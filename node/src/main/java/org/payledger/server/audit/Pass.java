@@ -1,7 +1,5 @@
 package org.payledger.server.audit;
 
-import org.payledger.server.audit.findings.Finding;
-import org.payledger.server.audit.findings.Findings;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
@@ -16,6 +14,8 @@ import org.payledger.ledger.shard.state.HotReader;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
+import org.payledger.server.audit.findings.Finding;
+import org.payledger.server.audit.findings.Findings;
 import org.payledger.storage.FileCheck;
 import org.payledger.storage.ViewTakenBack;
 

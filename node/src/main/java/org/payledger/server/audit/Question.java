@@ -1,12 +1,12 @@
 package org.payledger.server.audit;
 
-import org.payledger.server.audit.findings.Finding;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Since;
 import org.payledger.codec.Tag;
 import org.payledger.consensus.Origin;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.server.audit.findings.Finding;
 
 /** What one node's audit asks of another's. Each says which record answers it. */
 sealed interface Question {

@@ -8,8 +8,8 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.payledger.codec.Codec;
 import org.payledger.ledger.model.Digest;
-import org.payledger.ledger.shard.keys.ReservationRow;
 import org.payledger.ledger.shard.keys.KeyResult;
+import org.payledger.ledger.shard.keys.ReservationRow;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.Table;
 
@@ -75,7 +75,8 @@ final class RepeatedKeys implements AutoCloseable {
             Map<Digest, Use> latest = new HashMap<>();
             pile.forEach(bytes -> {
                 Use use = Use.read(bytes);
-                if (use.reservationTime > horizon) latest.merge(use.key, use, (one, other) -> later(one, other, repeated));
+                if (use.reservationTime > horizon)
+                    latest.merge(use.key, use, (one, other) -> later(one, other, repeated));
             });
         });
     }

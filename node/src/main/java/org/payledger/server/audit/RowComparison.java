@@ -2,8 +2,6 @@ package org.payledger.server.audit;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import org.payledger.server.audit.findings.Finding;
-import org.payledger.server.audit.findings.Findings;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -32,6 +30,8 @@ import org.payledger.ledger.shard.state.Evicted;
 import org.payledger.ledger.shard.state.HotReader;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.Table;
+import org.payledger.server.audit.findings.Finding;
+import org.payledger.server.audit.findings.Findings;
 import org.payledger.storage.StoreView;
 
 /**

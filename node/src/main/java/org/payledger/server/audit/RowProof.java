@@ -1,6 +1,5 @@
 package org.payledger.server.audit;
 
-import org.payledger.server.audit.findings.Findings;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -13,6 +12,7 @@ import org.payledger.ledger.shard.accounts.SalesDays;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
+import org.payledger.server.audit.findings.Findings;
 import org.payledger.server.host.log.WrongRows;
 import org.payledger.server.host.verification.Proof;
 import org.payledger.storage.ViewTakenBack;

@@ -2,8 +2,6 @@ package org.payledger.server.audit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import org.payledger.server.audit.findings.Finding;
-import org.payledger.server.audit.findings.Findings;
 import java.security.SecureRandom;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -27,6 +25,8 @@ import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.ledger.store.Slice;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
+import org.payledger.server.audit.findings.Finding;
+import org.payledger.server.audit.findings.Findings;
 
 /**
  * Recomputes merchants' sales of each day from the journal, in fixed memory. As in a {@link Sketch}, each account and day has a

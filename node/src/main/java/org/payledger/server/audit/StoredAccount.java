@@ -2,7 +2,6 @@ package org.payledger.server.audit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import org.payledger.server.audit.findings.Findings;
 import org.payledger.codec.Codec;
 import org.payledger.codec.Decoder;
 import org.payledger.codec.Exact;
@@ -15,6 +14,7 @@ import org.payledger.ledger.protocol.Sums;
 import org.payledger.ledger.shard.accounts.AccountRow;
 import org.payledger.ledger.shard.accounts.ShortAccountRow;
 import org.payledger.ledger.store.Slice;
+import org.payledger.server.audit.findings.Findings;
 
 /** Reads what the audit needs from the bytes of one {@link AccountRow} after another, and allocates nothing. */
 final class StoredAccount {

@@ -2,8 +2,6 @@ package org.payledger.server.audit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import org.payledger.server.audit.findings.Finding;
-import org.payledger.server.audit.findings.Findings;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -13,6 +11,8 @@ import org.payledger.codec.Exact;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.shard.accounts.AccountRow;
 import org.payledger.ledger.store.Slice;
+import org.payledger.server.audit.findings.Finding;
+import org.payledger.server.audit.findings.Findings;
 
 /** The exact sums that a stretch of the journal adds to each account that it touches. */
 final class Tallies implements Figure.Sink {

@@ -1,7 +1,5 @@
 package org.payledger.server.audit;
 
-import org.payledger.server.audit.findings.Finding;
-import org.payledger.server.audit.findings.Unchecked;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -22,6 +20,8 @@ import org.payledger.ledger.gateway.janitor.Janitor;
 import org.payledger.ledger.gateway.recovery.SlotOwners;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.server.audit.Inspection.Progress;
+import org.payledger.server.audit.findings.Finding;
+import org.payledger.server.audit.findings.Unchecked;
 
 /** Runs one check of the whole ledger: an {@link Inspection} on every replica at once, their rows, and the keys. */
 final class Verification {

@@ -1,8 +1,5 @@
 package org.payledger.server.audit;
 
-import org.payledger.server.audit.findings.Finding;
-import org.payledger.server.audit.findings.Findings;
-import org.payledger.server.audit.findings.Unchecked;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -15,6 +12,9 @@ import org.payledger.codec.Encoder;
 import org.payledger.ledger.shard.accounts.ReplacedRows;
 import org.payledger.ledger.shard.state.Evicted;
 import org.payledger.ledger.shard.state.HotReader;
+import org.payledger.server.audit.findings.Finding;
+import org.payledger.server.audit.findings.Findings;
+import org.payledger.server.audit.findings.Unchecked;
 import org.payledger.storage.StoreView;
 
 /**

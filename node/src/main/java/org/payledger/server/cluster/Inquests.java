@@ -104,10 +104,11 @@ public final class Inquests implements Survivor.Examiner {
 
     CompletableFuture<byte[]> ask(Stance speaker, Access access, byte[] frame) {
         long forceRequest = speaker.candidacy == null ? 0 : speaker.candidacy.forceRequest();
-        return call(speaker.node, new Answer(speaker.shard, forceRequest, access, frame), ANSWER_MILLIS).exceptionally(_ -> {
-            throw new Unavailable("node " + speaker.node + " has not answered for shard " + speaker.shard
-                    + ". Put right what `payledger status` says of that shard", false);
-        });
+        return call(speaker.node, new Answer(speaker.shard, forceRequest, access, frame), ANSWER_MILLIS)
+                .exceptionally(_ -> {
+                    throw new Unavailable("node " + speaker.node + " has not answered for shard " + speaker.shard
+                            + ". Put right what `payledger status` says of that shard", false);
+                });
     }
 
     /** The node's map may name shards and nodes that this one has never heard of. */

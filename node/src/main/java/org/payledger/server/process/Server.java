@@ -45,12 +45,12 @@ import org.payledger.server.backup.Cuts;
 import org.payledger.server.cluster.Census;
 import org.payledger.server.cluster.Chore;
 import org.payledger.server.cluster.ClockAlarms;
-import org.payledger.server.cluster.api.ClusterApi;
 import org.payledger.server.cluster.FullStop;
-import org.payledger.server.cluster.api.JoinRoutes;
-import org.payledger.server.cluster.api.LeaderRoutes;
 import org.payledger.server.cluster.Maps;
 import org.payledger.server.cluster.NodeReport;
+import org.payledger.server.cluster.api.ClusterApi;
+import org.payledger.server.cluster.api.JoinRoutes;
+import org.payledger.server.cluster.api.LeaderRoutes;
 import org.payledger.server.config.NodeConfig;
 import org.payledger.server.config.NodeDirectory;
 import org.payledger.server.config.Tuning;
@@ -228,7 +228,8 @@ public final class Server implements AutoCloseable {
             FullStop.askPeers(maps, sockets, network);
             keep(FullStop.keepAsking(maps, sockets, network, loops.loops().first()));
         }
-        var consensus = new ConsensusOptions(directory.consensus(), directory.freshnessMarker(config), tuning.electionTimeout(),
+        var consensus = new ConsensusOptions(directory.consensus(), directory.freshnessMarker(config),
+                tuning.electionTimeout(),
                 ConsensusOptions.DEACTIVATE_AFTER,
                 tuning.checkpointLogBytes(), LogRoom.on(directory.data()), /* thrifty= */ true, ThisMachine.bootId(),
                 ThisMachine.startedAtNanos());

@@ -57,7 +57,8 @@ final class ForceRequestFence {
         var fence = Fence.aroundShard(archive, shard);
         return briefly(watch(fence)).thenCompose(answer -> {
             if (answer.isEmpty() || answer.get().isPresent()) return completedFuture(answer.orElse(Optional.empty()));
-            return briefly(raiseFence(fence)).thenCompose(_ -> loop.after(noticeNanos)).thenApply(_ -> Optional.empty());
+            return briefly(raiseFence(fence)).thenCompose(_ -> loop.after(noticeNanos))
+                    .thenApply(_ -> Optional.empty());
         });
     }
 
@@ -77,10 +78,12 @@ final class ForceRequestFence {
     private String sentenceOf(Fence.Objection objection) {
         return switch (objection.sign()) {
             case UPLOAD -> Silence.refusal(shard);
-            case DISPUTE -> "Nodes that were taken for gone were serving shard " + shard + " when they read the force request's"
-                    + " fence. Repair the network, or stop those nodes and give the command again";
-            case FORCED_QUORUM -> "The archive of shard " + shard + " has just been fenced by another force request. Give the"
-                    + " command again if the shard still has no leader";
+            case DISPUTE ->
+                "Nodes that were taken for gone were serving shard " + shard + " when they read the force request's"
+                        + " fence. Repair the network, or stop those nodes and give the command again";
+            case FORCED_QUORUM ->
+                "The archive of shard " + shard + " has just been fenced by another force request. Give the"
+                        + " command again if the shard still has no leader";
             case TAKEOVER -> "The archive of shard " + shard + " shows that "
                     + Arbitration.takenOver(objection.archive(), objection.fences().successor().orElseThrow());
         };

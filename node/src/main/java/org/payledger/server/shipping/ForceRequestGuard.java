@@ -25,7 +25,8 @@ final class ForceRequestGuard implements Examination {
     /** The map by which the replica was last found whole. */
     private @Nullable ClusterMap cleared;
 
-    ForceRequestGuard(ArchiveCheck check, ShardHost host, ArchiveTerms terms, ForceRequestFence fence, Examination guarded) {
+    ForceRequestGuard(ArchiveCheck check, ShardHost host, ArchiveTerms terms, ForceRequestFence fence,
+            Examination guarded) {
         this.fence = fence;
         this.check = check;
         this.host = host;

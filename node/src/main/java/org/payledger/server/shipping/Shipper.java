@@ -18,9 +18,9 @@ import org.payledger.consensus.LogMark;
 import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.runtime.Loop;
+import org.payledger.server.archive.ArchiveFences;
 import org.payledger.server.archive.Checkpoint;
 import org.payledger.server.archive.Chunk;
-import org.payledger.server.archive.ArchiveFences;
 import org.payledger.server.archive.Coverage;
 import org.payledger.server.archive.Extent;
 import org.payledger.server.archive.ShardArchive;
@@ -184,7 +184,8 @@ final class Shipper {
         boolean keepsSpares = maps.clusterVersion() >= Chunk.FULL_VERSION;
         return destination
                 .write(found -> new Survey(found, keepsSpares ? archive.surveyToAppend(latest.log()) : archive.survey(),
-                        host.number() == 0 ? destination.archive.revoked() : List.of(), ArchiveFences.in(destination.archive)))
+                        host.number() == 0 ? destination.archive.revoked() : List.of(),
+                        ArchiveFences.in(destination.archive)))
                 .thenApply(survey -> {
                     if (!survey.fences.admit(host.number(), latest.log().history()))
                         throw new Unavailable("another history has fenced the shard", false);

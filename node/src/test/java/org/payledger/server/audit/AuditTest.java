@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.payledger.server.audit.findings.Finding;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;
@@ -54,6 +53,7 @@ import org.payledger.ledger.shard.accounts.SalesDays;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
+import org.payledger.server.audit.findings.Finding;
 import org.payledger.server.audit.findings.Finding.Kind;
 import org.payledger.storage.StoreView;
 

@@ -2,8 +2,6 @@ package org.payledger.server.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.payledger.server.audit.findings.Finding;
-import org.payledger.server.audit.findings.Findings;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +21,8 @@ import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
+import org.payledger.server.audit.findings.Finding;
+import org.payledger.server.audit.findings.Findings;
 import org.payledger.storage.StoreView;
 
 /** A pass that has room for the balances of only 12 accounts, over 40 that each have two marks. */

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.payledger.server.audit.findings.Finding;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +25,7 @@ import org.payledger.ledger.shard.state.Header;
 import org.payledger.ledger.shard.state.HotReader;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.Table;
+import org.payledger.server.audit.findings.Finding;
 import org.payledger.server.volumes.VolumeWriter;
 import org.payledger.storage.StoreView;
 
@@ -34,7 +34,8 @@ final class ClosingSumsTest extends DamageScript {
 
     @Test
     void theBooksAreRightWhereverAHoldEndsAroundTheEvictionOfItsEra() throws IOException {
-        List<Recorded> holds = Stream.generate(() -> submit(new Operation.Hold("c1", "m", 50, "USD", 600, NONE))).limit(3)
+        List<Recorded> holds = Stream.generate(() -> submit(new Operation.Hold("c1", "m", 50, "USD", 600, NONE)))
+                .limit(3)
                 .toList();
         Turnover end = seal();
         submit(new Operation.Capture(holds.get(0).id(), 40, 0, NONE));

@@ -2,7 +2,6 @@ package org.payledger.server.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.payledger.server.audit.findings.Finding;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,6 +22,7 @@ import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
+import org.payledger.server.audit.findings.Finding;
 
 /** A ledger of three replicas that has some of each kind of row and file, and ways to damage it. */
 abstract class DamageScript {

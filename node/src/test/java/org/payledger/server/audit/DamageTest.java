@@ -2,8 +2,6 @@ package org.payledger.server.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.payledger.server.audit.findings.Finding;
-import org.payledger.server.audit.findings.Findings;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,9 +28,9 @@ import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Register;
-import org.payledger.ledger.model.tracking.Sequel;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.Split;
+import org.payledger.ledger.model.tracking.Sequel;
 import org.payledger.ledger.protocol.HomeView;
 import org.payledger.ledger.protocol.Link;
 import org.payledger.ledger.protocol.Mended;
@@ -40,7 +38,9 @@ import org.payledger.ledger.protocol.Sums;
 import org.payledger.ledger.shard.accounts.AccountRow;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.Table;
+import org.payledger.server.audit.findings.Finding;
 import org.payledger.server.audit.findings.Finding.Kind;
+import org.payledger.server.audit.findings.Findings;
 import org.payledger.storage.files.Disk;
 
 /** Damages each kind of row and file in turn, on a ledger of three replicas that has some of each. */

@@ -3,7 +3,6 @@ package org.payledger.server.audit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.payledger.server.audit.findings.Unchecked;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.payledger.server.audit.findings.Unchecked;
 
 final class PilesTest {
     private static final int RECORD_BYTES = Long.BYTES + 3;

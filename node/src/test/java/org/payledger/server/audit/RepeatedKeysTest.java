@@ -48,7 +48,8 @@ final class RepeatedKeysTest {
             String key = name("refund", text -> Rig.SLOTS.shardOf(hash(text).slot()) != paid.shard());
             Recorded first = applied(rig, key, refund);
             forceAndMend(rig, paid.shard());
-            misplaceReservation(rig, hash(key), isOfUnknownSlot ? KeyHash.UNKNOWN_SLOT : SlotMap.slotOf("c"), paid.shard());
+            misplaceReservation(rig, hash(key), isOfUnknownSlot ? KeyHash.UNKNOWN_SLOT : SlotMap.slotOf("c"),
+                    paid.shard());
             assertThat(rig.verify().findings()).isEmpty();
 
             assertThat(applied(rig, key, refund).id()).isNotEqualTo(first.id());

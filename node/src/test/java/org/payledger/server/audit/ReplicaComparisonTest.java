@@ -2,8 +2,6 @@ package org.payledger.server.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.payledger.server.audit.findings.Finding;
-import org.payledger.server.audit.findings.Findings;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.List;
@@ -15,7 +13,9 @@ import org.junit.jupiter.api.Timeout;
 import org.payledger.consensus.Origin;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.Table;
+import org.payledger.server.audit.findings.Finding;
 import org.payledger.server.audit.findings.Finding.Kind;
+import org.payledger.server.audit.findings.Findings;
 
 /** Which replicas the comparison of rows blames, trusts and has rebuilt. */
 @Timeout(120)

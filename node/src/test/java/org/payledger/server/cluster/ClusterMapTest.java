@@ -61,7 +61,8 @@ class ClusterMapTest {
         var maps = new Maps(Clusters.founded(3, 0, 2, 3));
         maps.belongTo(1);
         ClusterMap grown = maps.current();
-        maps.offer(grown.with(MAP.slots(), null).with(grown.members(), MAP.placements()).beginning(Era.ofForceRequest(1, 0)));
+        maps.offer(grown.with(MAP.slots(), null).with(grown.members(), MAP.placements())
+                .beginning(Era.ofForceRequest(1, 0)));
 
         assertThat(maps.current()).isEqualTo(grown);
         assertThat(maps.unsupported().getNow("")).contains("never heard of shard 1");
@@ -71,7 +72,8 @@ class ClusterMapTest {
     void aNodeTakesNoMapThatGivesItsNumberToAnother() {
         var maps = new Maps(Clusters.joined(MAP, "", null));
         maps.belongTo(3);
-        maps.offer(MAP.adding("https://other:1", new Address("other", 2), "", null).beginning(Era.ofForceRequest(1, 0)));
+        maps.offer(
+                MAP.adding("https://other:1", new Address("other", 2), "", null).beginning(Era.ofForceRequest(1, 0)));
 
         assertThat(maps.current().member(3).peer().host()).isEqualTo("host-3");
         assertThat(maps.unsupported().getNow("")).contains("given to another");

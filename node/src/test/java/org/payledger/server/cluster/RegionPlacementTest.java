@@ -6,7 +6,6 @@ import static org.payledger.server.cluster.Clusters.founded;
 import static org.payledger.server.cluster.Clusters.joined;
 import static org.payledger.server.cluster.Clusters.settled;
 
-import org.payledger.server.cluster.api.RegionStatus;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.payledger.net.Address;
 import org.payledger.server.archive.ArchiveSettings;
+import org.payledger.server.cluster.api.RegionStatus;
 import org.payledger.server.config.ConfigFiles;
 
 final class RegionPlacementTest {

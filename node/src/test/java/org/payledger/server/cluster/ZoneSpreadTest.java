@@ -3,9 +3,9 @@ package org.payledger.server.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.payledger.server.cluster.api.ClusterStatus;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.payledger.server.cluster.api.ClusterStatus;
 
 class ZoneSpreadTest {
     /** Node 2 is alone in its zone. */

@@ -15,12 +15,12 @@ import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.PaymentFlags;
 import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.PaymentTotals;
-import org.payledger.ledger.model.tracking.PaymentView;
 import org.payledger.ledger.model.Recorded;
-import org.payledger.ledger.model.tracking.Sequel;
 import org.payledger.ledger.model.Split;
-import org.payledger.ledger.model.tracking.Tracked;
 import org.payledger.ledger.model.TransactionId;
+import org.payledger.ledger.model.tracking.PaymentView;
+import org.payledger.ledger.model.tracking.Sequel;
+import org.payledger.ledger.model.tracking.Tracked;
 import org.payledger.server.http.JsonWriter;
 import org.payledger.server.http.JsonWriter.Name;
 import org.payledger.server.http.Response;
@@ -116,7 +116,8 @@ public final class Documents {
     /** The same bytes as {@link #created} writes from the payment's record. */
     static void payment(JsonWriter json, Ids ids, Receipt receipt) {
         Operation.Payment operation = receipt.payment();
-        endPayment(startPayment(json, ids, receipt.id()), receipt.time(), PaymentTerms.of(operation), operation.metadata(),
+        endPayment(startPayment(json, ids, receipt.id()), receipt.time(), PaymentTerms.of(operation),
+                operation.metadata(),
                 PaymentView.NONE);
     }
 

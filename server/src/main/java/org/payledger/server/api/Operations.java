@@ -109,11 +109,13 @@ enum Operations {
                         currency(body), metadata(body), ifTransferIsShort(body),
                         body.has("exactly") ? Long.valueOf(amount(body, "exactly", 1)) : null);
             }
-            case LEGS -> new Operation.Legs(legs(body.only("legs", "metadata", "reference").array("legs")), metadata(body));
+            case LEGS ->
+                new Operation.Legs(legs(body.only("legs", "metadata", "reference").array("legs")), metadata(body));
             case REVERSAL -> {
                 String transaction = body.only("transaction", "metadata", "reference", "allow_owed")
                         .string("transaction");
-                yield new Operation.Reversal(orMissing(ids.parse(transaction), transaction), metadata(body), ifShort(body));
+                yield new Operation.Reversal(orMissing(ids.parse(transaction), transaction), metadata(body),
+                        ifShort(body));
             }
             case REFUND -> {
                 String payment = body

@@ -92,7 +92,8 @@ class FactOrderTest {
         long available = call(() -> gateway.account(id)).orElseThrow().available().longValueExact();
         if (available <= 0) return 0;
         assertThat(
-                call(() -> gateway.submit(key, new Operation.Transfer(id, "funding:USD", available, "USD", Metadata.NONE))))
+                call(() -> gateway.submit(key,
+                        new Operation.Transfer(id, "funding:USD", available, "USD", Metadata.NONE))))
                 .isInstanceOf(Outcome.Applied.class);
         return available;
     }

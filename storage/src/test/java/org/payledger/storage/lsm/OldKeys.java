@@ -71,7 +71,8 @@ public final class OldKeys {
             if (CheckpointFiles.isManifest(file.toString())) Files.delete(file);
         }
         new Manifest(before.logIndex(), before.lastPosition(), before.journalTail(),
-                Stream.concat(after.stream(), before.runs().stream().filter(run -> !reservations.contains(run))).toList())
+                Stream.concat(after.stream(), before.runs().stream().filter(run -> !reservations.contains(run)))
+                        .toList())
                 .write(keys.directory.resolve(UUID.randomUUID() + Manifest.SUFFIX));
         System.out.printf("%,d keys in %d runs: %,d MB, of which filters and indexes %,d MB%n",
                 after.stream().mapToLong(RunInfo::rows).sum(),
@@ -133,7 +134,8 @@ public final class OldKeys {
         long all = rows + real.stream().mapToLong(run -> run.info.rows()).sum();
         Path file = directory.resolve("claims-" + UUID.randomUUID() + RunInfo.SUFFIX);
         try (var writer = new RunWriter(CLAIMS, CLAIMS.layout(all, whole, false), file, all, null)) {
-            Cursor reservations = new MergingCursor(List.of(Run.merged(real, Bytes.NONE), new RandomReservations(rows, micros)));
+            Cursor reservations = new MergingCursor(
+                    List.of(Run.merged(real, Bytes.NONE), new RandomReservations(rows, micros)));
             for (Row row = reservations.next(); row != null; row = reservations.next())
                 writer.add(row);
             return Objects.requireNonNull(writer.finish(micros));
@@ -165,7 +167,8 @@ public final class OldKeys {
             key = RowKeys.key(new KeyHash(slot, new Digest(digests[taken++] ^ Long.MIN_VALUE, random.nextLong())));
             keyLength = key.length;
             value = ReservationRow.CODEC
-                    .encode(new ReservationRow(new KeyReservation(new Digest(random.nextLong(), random.nextLong()), 0, micros), 0));
+                    .encode(new ReservationRow(
+                            new KeyReservation(new Digest(random.nextLong(), random.nextLong()), 0, micros), 0));
             valueLength = value.length;
             return this;
         }

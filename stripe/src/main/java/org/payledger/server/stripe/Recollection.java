@@ -15,11 +15,11 @@ import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Facts;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.PaymentTerms;
-import org.payledger.ledger.model.tracking.PaymentView;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Release;
-import org.payledger.ledger.model.tracking.Tracked;
 import org.payledger.ledger.model.TransactionId;
+import org.payledger.ledger.model.tracking.PaymentView;
+import org.payledger.ledger.model.tracking.Tracked;
 import org.payledger.server.routing.BackgroundGateway;
 
 /** Tells a charge's file what only the ledger has, as after an earlier release or a forced quorum. Its calls block. */

@@ -68,7 +68,8 @@ class TwoHistoriesTest {
         try (var cluster = new TestCluster(new LocalCluster(ledgers.root().resolve("only")))) {
             startUntilItSays(cluster, "have gone back in time");
             assertThat(paysOut(cluster, "second", Duration.ofSeconds(5))).isFalse();
-            TestCluster.Run forceRequest = TestCluster.command("cluster", "force-quorum", "--dir", node.root().toString(),
+            TestCluster.Run forceRequest = TestCluster.command("cluster", "force-quorum", "--dir",
+                    node.root().toString(),
                     "--accept-data-loss", "--archive=" + ledgers.archive(), "0");
             assertThat(forceRequest.status()).as("%s", forceRequest).isZero();
             cluster.turnRootOn(TestCluster.keyIn(forceRequest.out()));

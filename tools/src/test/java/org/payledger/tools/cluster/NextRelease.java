@@ -42,7 +42,8 @@ final class NextRelease {
                 "$1" + memo + "$2 public Transfer(Metadata m, IfShort s, Long u) { this(m, s, u, null); }");
         release.edit("ledger", "shard/operations/Operations",
                 "case Operation.Transfer operation ->(.*?new Cause.Transfer\\(.*?: null)",
-                "case Operation.Transfer operation -> header.follows(RuleVersion.NEXT) && operation.amount() == " + UNLUCKY
+                "case Operation.Transfer operation -> header.follows(RuleVersion.NEXT) && operation.amount() == "
+                        + UNLUCKY
                         + " ? Reply.Refused.of(Refusal.Reason.NOT_REVERSIBLE) : $1, operation.memo()");
         release.edit("server", "api/Operations", "(only\\(\"from\", \"to\")(.*?new Operation.Transfer\\(.*?)\\);",
                 "$1, \"memo\"$2, body.has(\"memo\") ? body.string(\"memo\") : null);");

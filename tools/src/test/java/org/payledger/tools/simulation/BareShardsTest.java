@@ -14,7 +14,8 @@ final class BareShardsTest {
         List<Run.Result> results = LongStream.range(0, 200).parallel().mapToObj(BareRun::of).toList();
         // About one seed in 200 redirects a reservation, so that is left to longer runs.
         assertThat(results.stream().flatMap(result -> result.reached().stream()))
-                .containsAll(Rare.OF_BARE_SHARDS.stream().filter(state -> state != Rare.RESERVATION_REDIRECTED).toList());
+                .containsAll(
+                        Rare.OF_BARE_SHARDS.stream().filter(state -> state != Rare.RESERVATION_REDIRECTED).toList());
     }
 
     @Test

@@ -254,7 +254,8 @@ final class Cluster {
         boolean unused = Stream.concat(Stream.ofNullable(up(id)).map(NodeProcess::map), Stream.ofNullable(operators))
                 .max(Comparator.comparingLong(ClusterMap::version))
                 .filter(map -> shard < map.placements().size() && map.isNew(shard)).isPresent();
-        var forceRequest = new ForceRequest(gone, unused, null, operators == null ? null : Maps.text(operators), terms.text());
+        var forceRequest = new ForceRequest(gone, unused, null, operators == null ? null : Maps.text(operators),
+                terms.text());
         if (plan.losesWrites() && !invariants.mayBeRotten(id)) lineages.noteForceRequest(new Holder(id, shard));
         try {
             Consensus.forceQuorum(NodeProcess.directoryOn(machine(id).disk()).consensus(), shard, forceRequest);

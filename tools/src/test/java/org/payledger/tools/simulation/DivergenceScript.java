@@ -53,7 +53,8 @@ abstract class DivergenceScript {
         for (String id : List.of("ann", "bob"))
             call(gateway -> gateway.createAccount(new AccountDefinition(id, AccountKind.CUSTOMER, "USD", 500, 0)));
         transfer = ((Outcome.Applied<Recorded>) call(
-                gateway -> gateway.submit("t", new Operation.Transfer("ann", "bob", 100, "USD", Metadata.NONE)))).value();
+                gateway -> gateway.submit("t", new Operation.Transfer("ann", "bob", 100, "USD", Metadata.NONE))))
+                .value();
         assertThat(reverse("first")).isInstanceOf(Outcome.Applied.class);
         cluster.scheduler.runFor(Duration.ofSeconds(1));
     }

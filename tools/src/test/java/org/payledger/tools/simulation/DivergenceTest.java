@@ -86,7 +86,8 @@ final class DivergenceTest extends DivergenceScript {
         alter(leader, store -> {
             for (byte[] key : reservationsIn(store)) {
                 ReservationRow row = ReservationRow.CODEC.decode(requireNonNull(store.get(Table.CLAIMS, key)));
-                store.put(Table.CLAIMS, key, ReservationRow.CODEC.encode(new ReservationRow(row.reservation(), transfer.position())));
+                store.put(Table.CLAIMS, key,
+                        ReservationRow.CODEC.encode(new ReservationRow(row.reservation(), transfer.position())));
             }
         });
         assertThat(((Outcome.Applied<Recorded>) reverse("first")).value().id()).isNotEqualTo(transfer.id());
@@ -98,7 +99,8 @@ final class DivergenceTest extends DivergenceScript {
         List<String> keys = IntStream.range(0, 16).mapToObj(i -> "key-" + i).toList();
         keys.forEach(key -> call(gateway -> gateway.submit(key, operation)));
         alter(leader, store -> reservationsIn(store).forEach(key -> store.delete(Table.CLAIMS, key)));
-        cluster.demand("the force request", requireNonNull(cluster.up(leader)).change(map -> map.withShards(2))::isDone);
+        cluster.demand("the force request",
+                requireNonNull(cluster.up(leader)).change(map -> map.withShards(2))::isDone);
         cluster.demand("the move", () -> cluster.map().slots().shards() == 2 && cluster.map().areSlotsEven());
         for (String key : keys)
             assertThat(call(gateway -> gateway.submit(key, operation)).replayed()).as(key).isTrue();

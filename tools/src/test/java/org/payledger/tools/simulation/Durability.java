@@ -81,7 +81,8 @@ final class Durability {
             if (log.firstIndex() > checkpoint.index() + 1) throw new IOException("no checkpoint reaches the log");
             if (serves && log.node() != machine.number()) throw new IOException("it is the log of node " + log.node());
             if (serves && log.state().damaged()) throw new IOException("the log is marked as damaged");
-            var freshnessMarker = new DiskFreshnessMarker(NodeProcess.freshnessMarkersOn(machine).resolve("group-" + shard),
+            var freshnessMarker = new DiskFreshnessMarker(
+                    NodeProcess.freshnessMarkersOn(machine).resolve("group-" + shard),
                     Long.toString(machine.bootId()));
             if (serves && freshnessMarker.judge(log, 0) == DiskFreshnessMarker.Finding.OLD)
                 throw new IOException("the log has lost a write");

@@ -28,7 +28,8 @@ enum Fate {
     static Fate ofDecline(String why) {
         return Arrays.stream(values())
                 .filter(fate -> fate.words != null && Pattern.compile(fate.words).matcher(why).find())
-                .findFirst().orElseThrow(() -> new AssertionError("A force request is declined for no known reason: " + why));
+                .findFirst()
+                .orElseThrow(() -> new AssertionError("A force request is declined for no known reason: " + why));
     }
 
     /** Whether its peers or its check turned it down. */

@@ -93,16 +93,20 @@ final class ForceRequestJudge {
         observe(networkIsCut);
         for (Operation forceRequest : all.stream().filter(Operation::isOpen).toList()) {
             ReplicaStatus status = forceRequest.process.status(forceRequest.copy.shard());
-            if (status != null && forceRequest.takenNanos == Long.MAX_VALUE && !cluster.hasUnreadForceRequest(forceRequest.copy))
+            if (status != null && forceRequest.takenNanos == Long.MAX_VALUE
+                    && !cluster.hasUnreadForceRequest(forceRequest.copy))
                 forceRequest.takenNanos = now();
-            if (status == null || status.forcedQuorums() > forceRequest.lineage.forcedQuorums()) truth.lookAt(forceRequest.copy);
+            if (status == null || status.forcedQuorums() > forceRequest.lineage.forcedQuorums())
+                truth.lookAt(forceRequest.copy);
             Fate fate;
             if (truth.hasObeyed(forceRequest.copy)) {
                 fate = Fate.OBEYED;
                 Lineage forced = truth.logOf(forceRequest.copy).lineage();
-                Aftermath.require(forceRequest.terms.equals(ArchiveTerms.WITHOUT) || !forced.overrules(forceRequest.lineage)
-                        || forced.fromIndex() >= forceRequest.archivedIndex
-                        || archived.wasCutTo(forceRequest.copy.shard(), forceRequest.lineage, forced.fromIndex()),
+                Aftermath.require(
+                        forceRequest.terms.equals(ArchiveTerms.WITHOUT) || !forced.overrules(forceRequest.lineage)
+                                || forced.fromIndex() >= forceRequest.archivedIndex
+                                || archived.wasCutTo(forceRequest.copy.shard(), forceRequest.lineage,
+                                        forced.fromIndex()),
                         forceRequest.copy + " is forced with all that the archive holds, which is up to "
                                 + forceRequest.archivedIndex);
             } else if (status == null) {
@@ -133,7 +137,8 @@ final class ForceRequestJudge {
 
     /** Until then, the status may be about the force request before. */
     private boolean hasShown(Operation forceRequest) {
-        return now() - Duration.ofMillis(200).toNanos() > forceRequest.takenNanos && !forceRequest.process.process.isPaused();
+        return now() - Duration.ofMillis(200).toNanos() > forceRequest.takenNanos
+                && !forceRequest.process.process.isPaused();
     }
 
     /** The status shows a refusal first, but drops it if the replica still goes by a leader. */
@@ -178,20 +183,26 @@ final class ForceRequestJudge {
                             earlier.entrySet().stream())
                     .anyMatch(other -> other.getKey().shard() == copy.shard() && !other.getKey().equals(copy)
                             && Math.max(other.getValue(), pausedNanos) > forceRequest.givenNanos - AGREEMENT_NANOS);
-            case HAS_A_LEADER -> Math.max(ledNanos[copy.shard()], silentNanos) > forceRequest.givenNanos - LEADER_MEMORY_NANOS;
-            case NODE_IS_SILENT -> silentNanos > forceRequest.givenNanos || !forceRequest.gone.containsAll(cluster.gone());
+            case HAS_A_LEADER ->
+                Math.max(ledNanos[copy.shard()], silentNanos) > forceRequest.givenNanos - LEADER_MEMORY_NANOS;
+            case NODE_IS_SILENT ->
+                silentNanos > forceRequest.givenNanos || !forceRequest.gone.containsAll(cluster.gone());
             case NODE_IS_BACK ->
-                !cluster.gone().containsAll(forceRequest.gone) || pausedNanos > forceRequest.givenNanos - LEADER_MEMORY_NANOS;
-            case PAUSED -> Math.max(pausedNanos, leaptNanos(copy.node())) > forceRequest.givenNanos - LEADER_MEMORY_NANOS;
+                !cluster.gone().containsAll(forceRequest.gone)
+                        || pausedNanos > forceRequest.givenNanos - LEADER_MEMORY_NANOS;
+            case PAUSED ->
+                Math.max(pausedNanos, leaptNanos(copy.node())) > forceRequest.givenNanos - LEADER_MEMORY_NANOS;
             case TOOK_THE_ARCHIVES_COPY -> archived.endIfServedLate(copy);
             case NEEDS_THE_ARCHIVE ->
-                !forceRequest.terms.equals(ArchiveTerms.WITHOUT) && (archived.explains(copy, why, forceRequest.givenNanos)
-                        || (why.contains("has a leader") && ledNanos[copy.shard()] > forceRequest.givenNanos));
+                !forceRequest.terms.equals(ArchiveTerms.WITHOUT)
+                        && (archived.explains(copy, why, forceRequest.givenNanos)
+                                || (why.contains("has a leader") && ledNanos[copy.shard()] > forceRequest.givenNanos));
             case VOID -> truth.forcedShards().contains(copy.shard());
             case OBEYED -> false;
         };
         if (!justified)
-            throw new AssertionError("A force request is declined for a false reason: " + copy + ": " + why + "\n" + cluster);
+            throw new AssertionError(
+                    "A force request is declined for a false reason: " + copy + ": " + why + "\n" + cluster);
         return fate;
     }
 

@@ -84,7 +84,9 @@ record ForcedQuorums(Cluster cluster, Traffic traffic, Operator operator, Random
             }
             cluster.await(() -> leaderless().isEmpty(), Duration.ofSeconds(tries == 0 ? 7 : 12));
             cluster.simulation.network().heal();
-            if (requested.entrySet().stream().anyMatch(forceRequest -> isVoid(forceRequest.getKey(), forceRequest.getValue()))) voided++;
+            if (requested.entrySet().stream()
+                    .anyMatch(forceRequest -> isVoid(forceRequest.getKey(), forceRequest.getValue())))
+                voided++;
         }
         cluster.demand("the forced quorums", () -> leaderless().isEmpty());
         cluster.diary.reached.add(Rare.QUORUM_FORCED);
@@ -157,7 +159,8 @@ record ForcedQuorums(Cluster cluster, Traffic traffic, Operator operator, Random
         String why = cluster.answerToForceRequest(copy).orElse("");
         if (!why.contains("The archive of shard")) return false;
         if (!new ArchivedCopies(cluster, random).explains(copy, why, sinceNanos))
-            throw new AssertionError("A force request is declined for a false reason: " + copy + ": " + why + "\n" + cluster);
+            throw new AssertionError(
+                    "A force request is declined for a false reason: " + copy + ": " + why + "\n" + cluster);
         return true;
     }
 

@@ -46,8 +46,8 @@ import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.Refusal.Reason;
 import org.payledger.ledger.model.SearchBy;
 import org.payledger.ledger.model.Split;
-import org.payledger.ledger.model.tracking.Tracked;
 import org.payledger.ledger.model.TransactionId;
+import org.payledger.ledger.model.tracking.Tracked;
 import org.payledger.server.stripe.Translations;
 import org.payledger.tools.chaos.history.Operation;
 import org.payledger.tools.chaos.history.Reply;
@@ -187,22 +187,28 @@ record GatewayApi(Gateway gateway, BooleanSupplier wanted) {
                             ? none
                             : new Metadata(List.of(new Metadata.Label("note", pay.note())), pay.reference()));
             case Operation.Transfer move ->
-                new org.payledger.ledger.model.Operation.Transfer(move.from(), move.to(), move.amount(), move.currency(), none, ifShort,
+                new org.payledger.ledger.model.Operation.Transfer(move.from(), move.to(), move.amount(),
+                        move.currency(), none, ifShort,
                         move.exactly());
             case Operation.MultiLeg multi -> new org.payledger.ledger.model.Operation.Legs(
                     multi.legs().stream().map(leg -> new Leg(leg.account(), leg.currency(), leg.amount())).toList(),
                     none);
-            case Operation.Reverse reverse -> new org.payledger.ledger.model.Operation.Reversal(id(reverse.transaction()), none, ifShort);
+            case Operation.Reverse reverse ->
+                new org.payledger.ledger.model.Operation.Reversal(id(reverse.transaction()), none, ifShort);
             case Operation.Refund refund ->
-                new org.payledger.ledger.model.Operation.Refund(id(refund.payment()), requireNonNullElse(refund.refund(), ""),
+                new org.payledger.ledger.model.Operation.Refund(id(refund.payment()),
+                        requireNonNullElse(refund.refund(), ""),
                         refund.amount(), none, ifShort, refund.merchant());
-            case Operation.PlaceHold hold -> new org.payledger.ledger.model.Operation.Hold(hold.customer(), hold.merchant(), hold.amount(),
-                    hold.currency(), hold.expiresInSeconds(), none, hold.processor());
+            case Operation.PlaceHold hold ->
+                new org.payledger.ledger.model.Operation.Hold(hold.customer(), hold.merchant(), hold.amount(),
+                        hold.currency(), hold.expiresInSeconds(), none, hold.processor());
             case Operation.Capture capture ->
-                new org.payledger.ledger.model.Operation.Capture(id(capture.hold()), capture.amount(), capture.fee(), none, splits(capture.splits()),
+                new org.payledger.ledger.model.Operation.Capture(id(capture.hold()), capture.amount(), capture.fee(),
+                        none, splits(capture.splits()),
                         flags(capture.flags()));
             case Operation.SetStatus set ->
-                new org.payledger.ledger.model.Operation.Update(set.account(), set.blocked() ? AccountStatus.DEBITS_BLOCKED : AccountStatus.ACTIVE,
+                new org.payledger.ledger.model.Operation.Update(set.account(),
+                        set.blocked() ? AccountStatus.DEBITS_BLOCKED : AccountStatus.ACTIVE,
                         new Metadata(List.of(), set.key()));
             case Operation.SetTerms set -> new org.payledger.ledger.model.Operation.SetTerms(set.account(),
                     new PayoutTerms(set.terms().delayDays(), set.terms().reserveBps(), set.terms().reserveDays()),

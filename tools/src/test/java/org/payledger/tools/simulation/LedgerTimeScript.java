@@ -68,7 +68,8 @@ abstract class LedgerTimeScript {
 
     /** Places a hold, unless the key has already. */
     static Operation captureOf(Cluster cluster, String key, long seconds) {
-        Recorded hold = assertApplied(cluster, key, new Operation.Hold("ann", "shop", 10, "USD", seconds, Metadata.NONE));
+        Recorded hold = assertApplied(cluster, key,
+                new Operation.Hold("ann", "shop", 10, "USD", seconds, Metadata.NONE));
         return new Operation.Capture(hold.id(), 10, 0, Metadata.NONE);
     }
 

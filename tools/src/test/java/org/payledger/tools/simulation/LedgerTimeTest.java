@@ -365,7 +365,8 @@ final class LedgerTimeTest extends LedgerTimeScript {
             cluster.ids().forEach(id -> cluster.machine(id).kill());
             cluster.ids().forEach(cluster::start);
             cluster.demand("a leader", () -> !cluster.leadersOf(0).isEmpty());
-            assertApplied(cluster, "top-up " + stop, new Operation.Transfer("funding:USD", "ann", 1, "USD", Metadata.NONE));
+            assertApplied(cluster, "top-up " + stop,
+                    new Operation.Transfer("funding:USD", "ann", 1, "USD", Metadata.NONE));
         }
         assertApplied(cluster, "capture", capture);
     }
@@ -383,7 +384,8 @@ final class LedgerTimeTest extends LedgerTimeScript {
             cluster.ids().forEach(id -> cluster.machine(id).kill());
             cluster.ids().forEach(cluster::start);
             cluster.demand("a leader", () -> !cluster.leadersOf(0).isEmpty());
-            assertApplied(cluster, "top-up " + stop, new Operation.Transfer("funding:USD", "ann", 1, "USD", Metadata.NONE));
+            assertApplied(cluster, "top-up " + stop,
+                    new Operation.Transfer("funding:USD", "ann", 1, "USD", Metadata.NONE));
         }
         cluster.ids().forEach(id -> cluster.machine(id).kill());
         cluster.scheduler.runFor(Duration.ofSeconds(40));

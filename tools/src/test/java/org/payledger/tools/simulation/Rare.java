@@ -69,7 +69,8 @@ enum Rare {
             LOSS_WITH_WRONG_CLOCKS, EnumSet.of(LOSS_WITH_CLOCKS_AHEAD, LOSS_WITH_CLOCKS_BEHIND));
     private static final Map<Class<? extends Command>, Rare> BY_COMMAND = Map.of(Command.Join.class, PART_JOINED,
             Command.Invite.class, PART_INVITED, Command.Open.class, PART_OPENED_ALONE, Command.Rest.class, PART_RETIRED,
-            Command.Renew.class, RESERVATION_RENEWED, Command.Redirect.class, RESERVATION_REDIRECTED, Command.Park.class,
+            Command.Renew.class, RESERVATION_RENEWED, Command.Redirect.class, RESERVATION_REDIRECTED,
+            Command.Park.class,
             NOTICES_HANDED_OVER, Command.Refer.class, EXCEPTION_REFERRED, Command.Rejoin.class, MENDED);
 
     static void findIn(Stream<Command> log, Diary diary) {

@@ -166,7 +166,8 @@ final class Rescue {
     /** A new shard that has no replica yet gets its founders once shard 0 serves. */
     private boolean needsALeader(int shard) {
         return cluster.leadersOf(shard).isEmpty()
-                && (shard < cluster.map().slotsAfterMove().shards() || forceRequests.copiesOf(shard).findAny().isPresent());
+                && (shard < cluster.map().slotsAfterMove().shards()
+                        || forceRequests.copiesOf(shard).findAny().isPresent());
     }
 
     private void ended(Holder copy, Fate fate) {
@@ -217,7 +218,8 @@ final class Rescue {
             rivalsAheadOf(survivor).forEach(rival -> cluster.machine(rival.node()).kill());
             return;
         }
-        List<Holder> copies = new ArrayList<>(forceRequests.copiesOf(shard).filter(copy -> !declined.contains(copy)).toList());
+        List<Holder> copies = new ArrayList<>(
+                forceRequests.copiesOf(shard).filter(copy -> !declined.contains(copy)).toList());
         if (copies.stream().anyMatch(this::mayYetServe)) return;
         if (!archived.areFetched(shard, copies)) return;
         copies.removeIf(copy -> !cluster.lineages.logOf(copy).exists());

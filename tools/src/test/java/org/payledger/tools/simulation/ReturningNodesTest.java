@@ -186,7 +186,8 @@ final class ReturningNodesTest {
 
     @ParameterizedTest
     @CsvSource({"0, false", "-1, false", "-1, true"})
-    void aNodeThatHoldsNothingButSuchASurvivorsLineageHoldsUpNoForceRequestAndUndoesNone(int clockDays, boolean missesIt) {
+    void aNodeThatHoldsNothingButSuchASurvivorsLineageHoldsUpNoForceRequestAndUndoesNone(int clockDays,
+            boolean missesIt) {
         forceOneNodeTwiceAndThenAnother();
         script.callers.await(deposit("order"));
         cluster.simulation.network().cut(1, 2);

@@ -104,7 +104,8 @@ final class Run {
     private Result result(History history) {
         Rare.sumUpLosses(cluster.diary.reached);
         Scheduler scheduler = cluster.scheduler;
-        return new Result(scheduler.trace(), cluster.diary.reached, cluster.diary.forceRequests, history.exchanges().size(),
+        return new Result(scheduler.trace(), cluster.diary.reached, cluster.diary.forceRequests,
+                history.exchanges().size(),
                 Duration.ofNanos(scheduler.nowNanos()));
     }
 

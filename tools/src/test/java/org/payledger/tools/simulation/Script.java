@@ -108,7 +108,8 @@ final class Script implements AutoCloseable {
     /** Like {@link #force}, but it does not wait for what comes of the force request. */
     void requestForce(int id, int... shards) {
         runFor(8);
-        Arrays.stream(shards).forEach(shard -> cluster.requestForce(id, shard, stopped(), cluster.firstMapOf(id), terms()));
+        Arrays.stream(shards)
+                .forEach(shard -> cluster.requestForce(id, shard, stopped(), cluster.firstMapOf(id), terms()));
     }
 
     void requestForceWithMap(int id, int... shards) {

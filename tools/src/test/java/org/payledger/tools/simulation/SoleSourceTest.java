@@ -241,7 +241,8 @@ final class SoleSourceTest extends DivergenceScript {
 
     @Test
     void aSoleSourceSpendsNothingOfAnAccountWhoseBlockIsLost() {
-        call(gateway -> gateway.submit("block", new Operation.Update("bob", AccountStatus.DEBITS_BLOCKED, Metadata.NONE)));
+        call(gateway -> gateway.submit("block",
+                new Operation.Update("bob", AccountStatus.DEBITS_BLOCKED, Metadata.NONE)));
         alterBob(row -> withHome(row, home -> home.with(AccountStatus.ACTIVE)));
         assertBobCannotSpend(1);
     }
@@ -311,7 +312,8 @@ final class SoleSourceTest extends DivergenceScript {
 
     private static Function<Gateway, CompletableFuture<Outcome<Recorded>>> payment(String key, String from,
             long amount) {
-        return gateway -> gateway.submit(key, new Operation.Transfer(from, "funding:USD", amount, "USD", Metadata.NONE));
+        return gateway -> gateway.submit(key,
+                new Operation.Transfer(from, "funding:USD", amount, "USD", Metadata.NONE));
     }
 
     private void copyToBothFollowers() {

@@ -9,8 +9,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.payledger.server.cluster.ClusterMap;
-import org.payledger.server.cluster.api.ClusterStatus;
 import org.payledger.server.cluster.Member;
+import org.payledger.server.cluster.api.ClusterStatus;
 import org.payledger.tools.chaos.load.Population;
 
 /** Nodes take three zones in turn, and are given up after five seconds of silence. */

@@ -29,7 +29,8 @@ public enum Promise {
     RESTORE("A restored ledger has the same balances once callers have sent their requests again"),
     ARCHIVE("The archive alone restores the ledger"),
     AUDIT("The ledger's own audit and verify find nothing on any replica"),
-    ONE_HISTORY("No copy, old disk or operator's force request lets a second history start, or costs a sound replica its data"),
+    ONE_HISTORY(
+            "No copy, old disk or operator's force request lets a second history start, or costs a sound replica its data"),
     RECOVERY("No node stops without a cause, and all serve again after the faults");
 
     private final String text;

@@ -53,7 +53,8 @@ record ArchiveScripts(Stage stage, Testbed bed) {
         int before = stage.commands().printed().length();
         // With a new disk and no shard 0, a node knows no API key, and so gives no status to wait for.
         stage.await("node " + node + " to listen", () -> stage.listens(node));
-        int exitCode = stage.commands().exitCode(new ForceRequestScripts(stage, bed).startForceRequest(node, List.of(shard)));
+        int exitCode = stage.commands()
+                .exitCode(new ForceRequestScripts(stage, bed).startForceRequest(node, List.of(shard)));
         stage.await("the forced shard to serve", () -> !stage.status(node).isMissingNode() && stage.acceptsRoot(node));
         stage.noteForced(List.of(shard));
         stage.findings().expect(ARCHIVE,

@@ -51,7 +51,8 @@ record CopyScripts(Stage stage, Testbed bed) {
     void startedTwice() throws IOException, InterruptedException, TimeoutException {
         try (LocalCluster copy = oldCopy()) {
             String freshnessMarker = bed.freshnessMarker(0).path().toAbsolutePath().toString();
-            copy.directory(0).editConfig(json -> json.withObjectProperty("tuning").put("witness_directory", freshnessMarker));
+            copy.directory(0)
+                    .editConfig(json -> json.withObjectProperty("tuning").put("witness_directory", freshnessMarker));
             stage.step("start the copy");
             Process second = copy.start(0);
             stage.await("the copy to end", () -> !second.isAlive());

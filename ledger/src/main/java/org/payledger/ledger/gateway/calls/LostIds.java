@@ -7,8 +7,8 @@ import java.util.concurrent.CompletableFuture;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Refusal;
-import org.payledger.ledger.model.tracking.Tracked;
 import org.payledger.ledger.model.TransactionId;
+import org.payledger.ledger.model.tracking.Tracked;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 
@@ -111,7 +111,8 @@ public final class LostIds {
                     if (!(reply instanceof Reply.FoundReservation found)) return completedFuture(reply);
                     return Math.abs(id.ageMicrosAt(found.reservation().time())) > longestResendMicros
                             ? completedFuture(DEAD_END)
-                            : calls.read(found.reservation().shard(), new Query.FindKey(found.key(), found.reservation().time()));
+                            : calls.read(found.reservation().shard(),
+                                    new Query.FindKey(found.key(), found.reservation().time()));
                 });
     }
 }

@@ -18,8 +18,8 @@ import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SearchBy;
-import org.payledger.ledger.model.tracking.Tracked;
 import org.payledger.ledger.model.Transaction;
+import org.payledger.ledger.model.tracking.Tracked;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 

@@ -12,8 +12,8 @@ import org.payledger.ledger.gateway.calls.Invalid;
 import org.payledger.ledger.gateway.calls.LostIds;
 import org.payledger.ledger.gateway.calls.Page;
 import org.payledger.ledger.model.Recorded;
-import org.payledger.ledger.model.tracking.Tracked;
 import org.payledger.ledger.model.TransactionId;
+import org.payledger.ledger.model.tracking.Tracked;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 

@@ -23,9 +23,9 @@ import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.TransactionId;
-import org.payledger.ledger.protocol.KeyReservation;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Evidence;
+import org.payledger.ledger.protocol.KeyReservation;
 import org.payledger.ledger.protocol.ParkedPage;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Referral;
@@ -167,7 +167,8 @@ public final class Notices {
     private CompletableFuture<Reply> reviewByReservation(int shard, KeyHash key, String text) {
         return calls.atOwner(key.slot(), owner -> calls.read(owner, new Query.ReservationOf(key.prefix())))
                 .thenCompose(reply -> {
-                    if (!(reply instanceof Reply.FoundReservation(KeyHash found, KeyReservation reservation) && found.equals(key))) {
+                    if (!(reply instanceof Reply.FoundReservation(KeyHash found, KeyReservation reservation)
+                            && found.equals(key))) {
                         return review(shard, text, 0L);
                     }
                     return reservation.shard() == shard

@@ -34,16 +34,16 @@ import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.SlotMap;
-import org.payledger.ledger.model.tracking.Tracked;
 import org.payledger.ledger.model.TransactionId;
+import org.payledger.ledger.model.tracking.Tracked;
 import org.payledger.ledger.protocol.Command;
-import org.payledger.ledger.protocol.flat.CommandWriter;
 import org.payledger.ledger.protocol.Evidence;
 import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
-import org.payledger.ledger.protocol.flat.ReplyReader;
 import org.payledger.ledger.protocol.UncheckedStop;
+import org.payledger.ledger.protocol.flat.CommandWriter;
+import org.payledger.ledger.protocol.flat.ReplyReader;
 
 /**
  * Whatever goes by idempotency key: first to the key's shard, then to the shard that its reservation names. A
@@ -139,7 +139,8 @@ public final class KeyedRequests {
             shard = calls.shardOf(slot);
             boolean withOperation = aimAt(shard, operation);
             Calls.Outbox outbox = calls.outbox(shard, ShardPort.Access.START);
-            CommandWriter.reserve(outbox.frame(), slot, keyHigh, keyLow, fingerprint.high(), fingerprint.low(), executor,
+            CommandWriter.reserve(outbox.frame(), slot, keyHigh, keyLow, fingerprint.high(), fingerprint.low(),
+                    executor,
                     encoded, 0, withOperation ? encoded.length : 0, withOperation ? submitter.actor() : Actor.NONE);
             outbox.await(this);
             invitation = invitations.consider(operation, executor);
@@ -278,7 +279,8 @@ public final class KeyedRequests {
             return calls.follow(shard, first, this::reserveAgainAt, 0)
                     .thenCompose(reply -> switch (reply) {
                         case Reply.Reserved reservation ->
-                            execute(reservation, operation(), invitation).thenCompose(executed -> renewIfNeeded(reservation, executed));
+                            execute(reservation, operation(), invitation)
+                                    .thenCompose(executed -> renewIfNeeded(reservation, executed));
                         // The key's overdue notices take several entries to list.
                         case Reply.Later _ -> reserveAgainAt(shard).thenCompose(this::afterReservation);
                         default -> completedFuture(reply);
@@ -307,9 +309,10 @@ public final class KeyedRequests {
                     .thenCompose(_ -> calls.atOwner(key().slot(), owner -> calls.relay(owner, since, renew)))
                     .thenCompose(
                             next -> next instanceof Reply.Reserved renewed
-                                    ? execute(renewed, operation(), null).thenCompose(again -> again instanceof Reply.Lost
-                                            ? executeOnReplacement(renewed)
-                                            : followHome(renewed, again, 0))
+                                    ? execute(renewed, operation(), null)
+                                            .thenCompose(again -> again instanceof Reply.Lost
+                                                    ? executeOnReplacement(renewed)
+                                                    : followHome(renewed, again, 0))
                                     : completedFuture(next));
         }
 
@@ -342,7 +345,8 @@ public final class KeyedRequests {
             });
         }
 
-        private CompletableFuture<Reply> execute(Reply.Reserved reservation, Operation what, @Nullable Invitation invited) {
+        private CompletableFuture<Reply> execute(Reply.Reserved reservation, Operation what,
+                @Nullable Invitation invited) {
             if (reservation.parked()) {
                 Reply.Reserved handedOver = new Reply.Reserved(reservation.shard(), reservation.time(), false);
                 return notices.handOver(key(), reservation).thenCompose(_ -> execute(handedOver, what, invited));
@@ -358,10 +362,12 @@ public final class KeyedRequests {
             return evidence -> calls.isOutdated(reservation.shard(), since)
                     ? failedFuture(Unavailable.ofOutdatedReservation())
                     : calls.write(reservation.shard(),
-                            new Command.Execute(key(), reservation.time(), what, List.of(), withAmendment(what, evidence),
+                            new Command.Execute(key(), reservation.time(), what, List.of(),
+                                    withAmendment(what, evidence),
                                     Actor.of(submitter.actor())))
                             .thenApply(reply -> {
-                                if (reply instanceof Reply.Doubting) throw Unavailable.whileMending(reservation.shard());
+                                if (reply instanceof Reply.Doubting)
+                                    throw Unavailable.whileMending(reservation.shard());
                                 return inFull(reply, reservation.shard(), key(), what);
                             });
         }
@@ -388,7 +394,8 @@ public final class KeyedRequests {
         KeyHash key = KeyHash.of(sha256, text);
         return calls.atOwner(key.slot(), shard -> calls.read(shard, new Query.FindKey(key, 0)))
                 .thenCompose(reply -> switch (reply) {
-                    case Reply.Reserved reservation -> calls.read(reservation.shard(), new Query.FindKey(key, reservation.time()));
+                    case Reply.Reserved reservation ->
+                        calls.read(reservation.shard(), new Query.FindKey(key, reservation.time()));
                     case Reply.Forgotten _ -> throw Unavailable.expiring();
                     default -> completedFuture(reply);
                 })

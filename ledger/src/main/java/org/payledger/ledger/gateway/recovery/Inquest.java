@@ -102,7 +102,8 @@ public final class Inquest {
     }
 
     private static Candidacy candidacy(Tail tail, @Nullable Milestones kept, List<Long> accepted) {
-        return new Candidacy(tail.forceRequest(), tail.deeds(), tail.lapses(), tail.rows(), tail.milestones().getLast(), kept,
+        return new Candidacy(tail.forceRequest(), tail.deeds(), tail.lapses(), tail.rows(), tail.milestones().getLast(),
+                kept,
                 accepted);
     }
 

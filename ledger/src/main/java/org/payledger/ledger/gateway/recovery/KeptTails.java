@@ -64,9 +64,10 @@ final class KeptTails {
     private CompletableFuture<Boolean> stands(long forceRequest, Register note, Survey survey) {
         if (note.version() != 1) return completedFuture(true);
         KeptTail kept = CODEC.decode(note.value());
-        TailCheck check = checks.computeIfAbsent(forceRequest, _ -> new TailCheck(gateway, new Tail(forceRequest, kept.after(),
-                kept.deeds(), List.of(), kept.rows(),
-                Collections.nCopies(kept.entries() + 1, survey.answers().get(shard)))));
+        TailCheck check = checks.computeIfAbsent(forceRequest,
+                _ -> new TailCheck(gateway, new Tail(forceRequest, kept.after(),
+                        kept.deeds(), List.of(), kept.rows(),
+                        Collections.nCopies(kept.entries() + 1, survey.answers().get(shard)))));
         // The force request's record names every copy, unless a restore has left its shard out since it had no slots.
         List<Integer> asked = kept.copies().stream().filter(other -> other < survey.shards()).toList();
         return check.countKept(asked, List.of(), new Verdict.Obey(survey.answers()))

@@ -55,7 +55,8 @@ final class Lacks {
     /** The greatest id among the shard's force requests that only others remember, or the least number. Ids rise with the date. */
     long latestMissedForceRequest(List<Milestones> all) {
         return all.stream().flatMap(other -> other.forcings().stream())
-                .filter(forcing -> forcing.shard() == shard && forcing.isForceRequest() && !own.forcings().contains(forcing))
+                .filter(forcing -> forcing.shard() == shard && forcing.isForceRequest()
+                        && !own.forcings().contains(forcing))
                 .mapToLong(Forcing::id).max().orElse(Long.MIN_VALUE);
     }
 

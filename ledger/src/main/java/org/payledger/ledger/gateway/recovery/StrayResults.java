@@ -26,10 +26,10 @@ import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.tracking.Tracked;
-import org.payledger.ledger.protocol.KeyReservation;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Doubt;
 import org.payledger.ledger.protocol.GuessedTags;
+import org.payledger.ledger.protocol.KeyReservation;
 import org.payledger.ledger.protocol.Parcel;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
@@ -130,7 +130,8 @@ final class StrayResults {
         KeyHash plain = new KeyHash(KeyHash.untaggedSlot(digest), digest);
         return calls.atOwner(plain.slot(), owner -> calls.read(owner, new Query.ReservationOf(plain.prefix())))
                 .thenCompose(reply -> {
-                    if (!(reply instanceof Reply.FoundReservation(KeyHash found, KeyReservation guess)) || !found.equals(plain)
+                    if (!(reply instanceof Reply.FoundReservation(KeyHash found, KeyReservation guess))
+                            || !found.equals(plain)
                             || guess.shard() != shard || guess.time() == tagged.reservation().time())
                         return completedFuture(reply);
                     return calls.read(shard, new Query.FindKey(plain, guess.time()))
@@ -162,13 +163,16 @@ final class StrayResults {
     private CompletableFuture<Boolean> walk(Doubt covered, PageStep step) {
         long until = Math.min(latest, calls.clock());
         return Futures.loop(cursors.getOrDefault(covered, new byte[0]),
-                cursor -> calls.read(shard, new Query.ImpliedReservations(covered, until, cursor)).thenCompose(reply -> {
-                    cursors.put(covered, cursor);
-                    Reply.Parcels page = (Reply.Parcels) reply;
-                    boolean isLast = page.cursor().length == 0;
-                    return step.take(page.parcels().stream().map(Parcel.OfReservation.class::cast).toList(), isLast)
-                            .thenApply(_ -> isLast ? Optional.empty() : Optional.of(page.cursor()));
-                }));
+                cursor -> calls.read(shard, new Query.ImpliedReservations(covered, until, cursor))
+                        .thenCompose(reply -> {
+                            cursors.put(covered, cursor);
+                            Reply.Parcels page = (Reply.Parcels) reply;
+                            boolean isLast = page.cursor().length == 0;
+                            return step
+                                    .take(page.parcels().stream().map(Parcel.OfReservation.class::cast).toList(),
+                                            isLast)
+                                    .thenApply(_ -> isLast ? Optional.empty() : Optional.of(page.cursor()));
+                        }));
     }
 
     /** Each is of a tagged key if this shard has a reservation that says so. Otherwise its reservation was lost. */
@@ -190,7 +194,8 @@ final class StrayResults {
      * A move may have brought the {@link GuessedTags} of another shard's mending. If this shard has no other reservation of the
      * key, that may be a plain one all the same, so it is tied in each slot.
      */
-    private CompletableFuture<List<KeyHash>> possibleKeys(Parcel.OfReservation own, List<KeyHash> tags, MoveHistory moves) {
+    private CompletableFuture<List<KeyHash>> possibleKeys(Parcel.OfReservation own, List<KeyHash> tags,
+            MoveHistory moves) {
         if (tags.isEmpty()) return completedFuture(List.of(own.key()));
         if (!tags.stream().allMatch(tag -> cameInAMove(tag.slot(), moves))) return completedFuture(tags);
         return calls.read(shard, new Query.FindKey(own.key(), own.reservation().time())).thenApply(reply -> {
@@ -239,7 +244,8 @@ final class StrayResults {
     }
 
     /** Downtime does not age a key, so only its owner knows whether it has outlived the calendar. */
-    private CompletableFuture<Reply> ifAlive(Parcel.OfReservation own, long time, Supplier<CompletableFuture<Reply>> action) {
+    private CompletableFuture<Reply> ifAlive(Parcel.OfReservation own, long time,
+            Supplier<CompletableFuture<Reply>> action) {
         if (time <= own.reservation().time() + rules.keyLifeMicros()) return action.get();
         Query ofItsTime = new Query.FindKey(own.key(), own.reservation().time());
         return calls
@@ -278,7 +284,8 @@ final class StrayResults {
         return calls.read(owner, new Query.ReservationOf(key.prefix())).thenCompose(reply -> switch (reply) {
             case Reply.FoundReservation(KeyHash found, KeyReservation reservation) when found.equals(key) ->
                 completedFuture(new Reply.Reserved(reservation.shard(), reservation.time(), false));
-            case Reply.FoundReservation _,Reply.Absent _ -> calls.read(owner, new Query.FindKey(key, 0, new Query.Anyway()));
+            case Reply.FoundReservation _,Reply.Absent _ ->
+                calls.read(owner, new Query.FindKey(key, 0, new Query.Anyway()));
             default -> completedFuture(reply);
         });
     }
@@ -288,7 +295,9 @@ final class StrayResults {
         return calls.write(shard, new Command.Restate(own.key(), own.reservation().time())).thenCompose(restated -> {
             if (!(restated instanceof Reply.Reserved later)) return completedFuture(restated);
             Command adopt = new Command.Adopt(
-                    new Parcel.OfReservation(own.key(), new KeyReservation(own.reservation().fingerprint(), shard, later.time())), replaced);
+                    new Parcel.OfReservation(own.key(),
+                            new KeyReservation(own.reservation().fingerprint(), shard, later.time())),
+                    replaced);
             return calls.atOwner(own.key().slot(), owner -> calls.write(owner, adopt));
         }).thenApply(reply -> {
             if (reply instanceof Reply.Later) throw Unavailable.whileMending(shard);

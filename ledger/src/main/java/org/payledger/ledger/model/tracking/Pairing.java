@@ -1,7 +1,5 @@
 package org.payledger.ledger.model.tracking;
 
-import org.payledger.ledger.model.Fact;
-import org.payledger.ledger.model.Facts;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -9,6 +7,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.Facts;
 
 /**
  * How releases up to 0.3.0 paired a payment's refunds whose ids the ledger made up with the processor's notices of them.

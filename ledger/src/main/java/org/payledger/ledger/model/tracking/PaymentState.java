@@ -1,10 +1,10 @@
 package org.payledger.ledger.model.tracking;
 
-import org.payledger.ledger.model.Charge;
-import org.payledger.ledger.model.Deductions;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Since;
+import org.payledger.ledger.model.Charge;
+import org.payledger.ledger.model.Deductions;
 
 /**
  * The running totals of a payment's facts. Its size does not depend on how many refunds and disputes there are.

@@ -1,12 +1,12 @@
 package org.payledger.ledger.model.tracking;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.payledger.codec.Since;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Facts;
 import org.payledger.ledger.model.PaymentTotals;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import org.payledger.codec.Since;
 
 /**
  * A payment as a caller sees it.

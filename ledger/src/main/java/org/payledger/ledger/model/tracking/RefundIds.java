@@ -1,10 +1,10 @@
 package org.payledger.ledger.model.tracking;
 
+import java.util.List;
+import java.util.Optional;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Notice;
-import java.util.List;
-import java.util.Optional;
 
 /** The ids by which a transaction names a refund of a payment. */
 public record RefundIds(Cause.Earlier payment, List<String> ids) {

@@ -1,9 +1,9 @@
 package org.payledger.ledger.model.tracking;
 
-import org.payledger.ledger.model.Facts;
-import org.payledger.ledger.model.TransactionId;
 import java.util.List;
 import org.payledger.codec.Tag;
+import org.payledger.ledger.model.Facts;
+import org.payledger.ledger.model.TransactionId;
 
 /** What has happened to a transaction since it was written. */
 public sealed interface Sequel {

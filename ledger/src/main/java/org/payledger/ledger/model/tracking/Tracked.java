@@ -1,10 +1,10 @@
 package org.payledger.ledger.model.tracking;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.Checks;
 import org.payledger.ledger.model.Facts;
 import org.payledger.ledger.model.Recorded;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** A transaction as it is now. */
 public record Tracked(Recorded recorded, @Nullable Sequel sequel) {

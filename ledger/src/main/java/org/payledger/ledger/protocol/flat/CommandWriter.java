@@ -1,12 +1,12 @@
 package org.payledger.ledger.protocol.flat;
 
-import org.payledger.ledger.protocol.Command;
-import org.payledger.ledger.protocol.Evidence;
 import java.util.List;
 import org.payledger.codec.Codec;
 import org.payledger.codec.Encoder;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Operation;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Evidence;
 
 /** Writes the commands of a keyed request without making their records. The bytes are those that the records have. */
 public final class CommandWriter {
@@ -43,7 +43,8 @@ public final class CommandWriter {
     }
 
     /** Writes a {@link Command.Execute}, with an operation that is already encoded. */
-    public static void execute(Encoder out, int slot, long keyHigh, long keyLow, long reservationTime, byte[] operation, int from,
+    public static void execute(Encoder out, int slot, long keyHigh, long keyLow, long reservationTime, byte[] operation,
+            int from,
             int length, List<Evidence> evidence, long actor) {
         start(out, EXECUTE, actor, slot, keyHigh, keyLow);
         out.writeLong(reservationTime);

@@ -1,5 +1,16 @@
 package org.payledger.ledger.protocol.flat;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.payledger.codec.Decoder;
+import org.payledger.codec.Exact;
+import org.payledger.codec.MalformedException;
+import org.payledger.ledger.model.AccountDefinition;
+import org.payledger.ledger.model.Digest;
+import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.model.TransactionId;
+import org.payledger.ledger.model.Turnover;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Consignment;
 import org.payledger.ledger.protocol.Counters;
@@ -13,17 +24,6 @@ import org.payledger.ledger.protocol.ParkedPage;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.protocol.SuccessNotice;
 import org.payledger.ledger.protocol.Sums;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import org.payledger.codec.Decoder;
-import org.payledger.codec.Exact;
-import org.payledger.codec.MalformedException;
-import org.payledger.ledger.model.AccountDefinition;
-import org.payledger.ledger.model.Digest;
-import org.payledger.ledger.model.KeyHash;
-import org.payledger.ledger.model.SlotMap;
-import org.payledger.ledger.model.TransactionId;
-import org.payledger.ledger.model.Turnover;
 
 /**
  * What a leader checks before it logs a frame of commands, since one that threw when applied would stop every replica
@@ -152,7 +152,8 @@ public final class FrameCheck {
             case Command.Disown disown -> time(disown.settled());
             case Command.ResumeMove resume -> move(resume.move());
             case Command.EndMove end -> move(end.move());
-            case Command.RebuildReservations rebuildReservations -> rebuildReservations.reservations().forEach(FrameCheck::parcel);
+            case Command.RebuildReservations rebuildReservations ->
+                rebuildReservations.reservations().forEach(FrameCheck::parcel);
             case Command.Fence fence -> time(fence.doubt().after());
             case Command.ForgetKeys forget -> time(forget.before());
             case Command.Pass pass -> time(pass.since());

@@ -1,8 +1,5 @@
 package org.payledger.ledger.protocol.flat;
 
-import org.payledger.ledger.protocol.Command;
-import org.payledger.ledger.protocol.Evidence;
-import org.payledger.ledger.protocol.Frames;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Codec;
@@ -12,6 +9,9 @@ import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Operation;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Evidence;
+import org.payledger.ledger.protocol.Frames;
 
 /**
  * A {@link Command.ReserveKey} or {@link Command.Execute} where it lies in a frame. Reading a payment's makes no object.

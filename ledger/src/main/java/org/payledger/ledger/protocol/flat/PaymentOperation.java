@@ -1,10 +1,10 @@
 package org.payledger.ledger.protocol.flat;
 
-import org.payledger.ledger.protocol.Frames;
 import org.payledger.codec.Decoder;
 import org.payledger.codec.MalformedException;
 import org.payledger.ledger.model.Checks;
 import org.payledger.ledger.model.Operation;
+import org.payledger.ledger.protocol.Frames;
 
 /** An {@link Operation.Payment} where it lies in a frame. It is used again for the next one, so it must not be kept. */
 public final class PaymentOperation {

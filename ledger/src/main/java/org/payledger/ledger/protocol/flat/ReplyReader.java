@@ -1,10 +1,10 @@
 package org.payledger.ledger.protocol.flat;
 
-import org.payledger.ledger.protocol.Frames;
-import org.payledger.ledger.protocol.Reply;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Codec;
 import org.payledger.codec.Decoder;
+import org.payledger.ledger.protocol.Frames;
+import org.payledger.ledger.protocol.Reply;
 
 /** Reads a frame of replies one at a time, and makes no record for the two that nearly every payment gets. */
 public final class ReplyReader {

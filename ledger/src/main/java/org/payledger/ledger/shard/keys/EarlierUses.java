@@ -6,8 +6,8 @@ import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Codec;
 import org.payledger.ledger.model.KeyHash;
-import org.payledger.ledger.protocol.KeyReservation;
 import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.KeyReservation;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.state.Header;
 import org.payledger.ledger.shard.state.RowKeys;
@@ -48,7 +48,9 @@ public final class EarlierUses {
             byte[] kept = forEveryNotice ? named.apply(Table.KEY_FINDINGS, RowKeys.key(key)) : null;
             if (kept != null && Finding.CODEC.decode(kept).holds(past, horizon)) return;
             ReservationRow reserved = rows.reservationOf(key);
-            past.hasEnded(key, reserved == null || reserved.reservation().time() < horizon ? null : reserved.reservation(), List.of(),
+            past.hasEnded(key,
+                    reserved == null || reserved.reservation().time() < horizon ? null : reserved.reservation(),
+                    List.of(),
                     row -> named.apply(Table.KEY_USES, row) != null);
             PackedUses.cellsOf(key, past.depths()).forEach(cell -> rows.scan(Table.USE_FILTERS, cell));
         }

@@ -6,10 +6,10 @@ import org.payledger.codec.Encoder;
 import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.LedgerRules;
-import org.payledger.ledger.protocol.KeyReservation;
 import org.payledger.ledger.protocol.Doubt;
-import org.payledger.ledger.protocol.flat.KeyedCommand;
+import org.payledger.ledger.protocol.KeyReservation;
 import org.payledger.ledger.protocol.Parcel;
+import org.payledger.ledger.protocol.flat.KeyedCommand;
 import org.payledger.ledger.shard.state.Header;
 import org.payledger.ledger.shard.state.OwnedSlots;
 import org.payledger.ledger.shard.state.RowKeys;
@@ -170,7 +170,8 @@ public final class KeyBook {
         boolean mayHaveExpired = header.ageing.leastSince(reservation.time(), header.clock) > rules.keyLifeMicros()
                 - rules.windowMicros();
         if (known == null || known.equals(reservation) || mayHaveExpired || forgotten(reservation.time())) return true;
-        if (!header.follows(RuleVersion.V0_5)) return known.time() == reservation.time() || result(key, known.time()) != null;
+        if (!header.follows(RuleVersion.V0_5))
+            return known.time() == reservation.time() || result(key, known.time()) != null;
         replace(key, reservation);
         return true;
     }
@@ -189,7 +190,9 @@ public final class KeyBook {
 
     /** The key's row, if it was reserved and posted here within the window before another reservation, and so for the same use. */
     public @Nullable ReservationRow postedShortlyBefore(KeyedCommand command, long reservationTime) {
-        ReservationRow row = ownedSlots.tenure().mayHaveOwned(command.slot, reservationTime) ? reservations.get(reservationRow(command)) : null;
+        ReservationRow row = ownedSlots.tenure().mayHaveOwned(command.slot, reservationTime)
+                ? reservations.get(reservationRow(command))
+                : null;
         if (row == null || row.position() == 0 || forgotten(row.reservation().time())) return null;
         long apart = reservationTime - row.reservation().time();
         return apart > 0 && apart <= rules.windowMicros() ? row : null;

@@ -61,13 +61,15 @@ public final class KeyUses {
          * @param reservation the key's present one
          * @param packed the periods of its packed uses
          */
-        boolean hasEnded(KeyHash key, @Nullable KeyReservation reservation, List<Long> packed, Predicate<byte[]> hasRow) {
+        boolean hasEnded(KeyHash key, @Nullable KeyReservation reservation, List<Long> packed,
+                Predicate<byte[]> hasRow) {
             long own = reservation == null ? Long.MAX_VALUE : periodOf(rules, reservation.time());
             Set<Long> used = new HashSet<>(packed);
             used.removeIf(period -> isOldTraceOf(reservation, period));
             for (int index = first; index < periods.size() && !showEnd(used, reservation); index++) {
                 long period = periods.get(index);
-                if (period != own && !isOldTraceOf(reservation, period) && hasRow.test(rowOf(key, index))) used.add(period);
+                if (period != own && !isOldTraceOf(reservation, period) && hasRow.test(rowOf(key, index)))
+                    used.add(period);
             }
             // A reservation that was renewed may have its row in an earlier period than its own.
             return showEnd(used, reservation) || (!used.isEmpty() && IntStream.range(first, periods.size())

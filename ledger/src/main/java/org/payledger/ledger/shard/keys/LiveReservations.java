@@ -21,7 +21,8 @@ public final class LiveReservations {
         List<Rows.Row<ReservationRow>> live = new ArrayList<>();
         byte[] next = from;
         for (int read = 0; next.length > 0 && read < MOST_ROWS_PER_PAGE; read += RESERVATIONS_PER_PAGE) {
-            Rows.Page<ReservationRow> page = keys.reservations.page(next, key -> slots.test(RowKeys.slotOf(key)), RESERVATIONS_PER_PAGE);
+            Rows.Page<ReservationRow> page = keys.reservations.page(next, key -> slots.test(RowKeys.slotOf(key)),
+                    RESERVATIONS_PER_PAGE);
             for (Rows.Row<ReservationRow> row : page.rows()) {
                 if (!keys.forgotten(row.value().reservation().time())) live.add(row);
                 if (live.size() == RESERVATIONS_PER_PAGE)

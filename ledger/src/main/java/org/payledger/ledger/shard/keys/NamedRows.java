@@ -89,7 +89,9 @@ public final class NamedRows {
         if (reserved != null && reserved.position() != 0
                 && (knownReservationTime == 0 || reserved.positionFor(knownReservationTime) != 0))
             return reserved.position();
-        long reservationTime = reserved != null && knownReservationTime == 0 ? reserved.reservation().time() : knownReservationTime;
+        long reservationTime = reserved != null && knownReservationTime == 0
+                ? reserved.reservation().time()
+                : knownReservationTime;
         return reservationTime == 0 ? 0 : positionIn(RowKeys.result(reservationTime, hash.digest()));
     }
 

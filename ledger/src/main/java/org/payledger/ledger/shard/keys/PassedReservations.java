@@ -7,9 +7,9 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.LedgerRules;
-import org.payledger.ledger.protocol.flat.KeyedCommand;
 import org.payledger.ledger.protocol.Move;
 import org.payledger.ledger.protocol.Parcel;
+import org.payledger.ledger.protocol.flat.KeyedCommand;
 import org.payledger.ledger.shard.state.Header;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.shard.state.Rows;
@@ -80,6 +80,7 @@ public final class PassedReservations {
     /** The retention counts from the result, which may be a window later than the reservation. */
     private boolean isRetained(long reservationTime) {
         return reservationTime > 0
-                && header.ageing.leastSince(reservationTime, header.clock) < rules.keyLifeMicros() - rules.windowMicros();
+                && header.ageing.leastSince(reservationTime, header.clock) < rules.keyLifeMicros()
+                        - rules.windowMicros();
     }
 }

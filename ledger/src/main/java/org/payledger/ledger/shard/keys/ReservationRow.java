@@ -18,7 +18,8 @@ public record ReservationRow(KeyReservation reservation, long position) {
     }, in -> new ReservationRow(RESERVATIONS.read(in), in.hasMore() ? in.readLong() : 0));
 
     /** Takes the place of a row that is discarded, since none can be deleted. It has always expired. */
-    public static final ReservationRow VOID = new ReservationRow(new KeyReservation(new Digest(0, 0), 0, Long.MIN_VALUE / 2), 0);
+    public static final ReservationRow VOID = new ReservationRow(
+            new KeyReservation(new Digest(0, 0), 0, Long.MIN_VALUE / 2), 0);
 
     /** The position that the row holds for the reservation of a time, or 0. */
     public long positionFor(long reservationTime) {

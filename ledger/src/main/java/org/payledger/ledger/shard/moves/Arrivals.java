@@ -2,10 +2,10 @@ package org.payledger.ledger.shard.moves;
 
 import java.util.function.Supplier;
 import org.payledger.ledger.model.KeyHash;
-import org.payledger.ledger.protocol.KeyReservation;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Consignment;
 import org.payledger.ledger.protocol.Handover;
+import org.payledger.ledger.protocol.KeyReservation;
 import org.payledger.ledger.protocol.Move;
 import org.payledger.ledger.protocol.Parcel;
 import org.payledger.ledger.protocol.Parked;
@@ -49,7 +49,8 @@ public final class Arrivals {
     private final Registers registers;
 
     public Arrivals(Store store, Header header, OwnedSlots ownedSlots, AccountBook book, Postings postings,
-            KeyBook keys, KeyUses uses, EarlyNotices early, MoveRecovery recovery, MoveLog log, PassedReservations passed) {
+            KeyBook keys, KeyUses uses, EarlyNotices early, MoveRecovery recovery, MoveLog log,
+            PassedReservations passed) {
         this.header = header;
         this.ownedSlots = ownedSlots;
         this.keys = keys;

@@ -9,13 +9,13 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Fixed;
 import org.payledger.ledger.model.Hashes;
-import org.payledger.ledger.protocol.KeyReservation;
 import org.payledger.ledger.protocol.Consignment;
+import org.payledger.ledger.protocol.KeyReservation;
 import org.payledger.ledger.protocol.Move;
 import org.payledger.ledger.protocol.Reply;
-import org.payledger.ledger.shard.keys.ReservationRow;
 import org.payledger.ledger.shard.keys.KeyBook;
 import org.payledger.ledger.shard.keys.LiveReservations;
+import org.payledger.ledger.shard.keys.ReservationRow;
 import org.payledger.ledger.shard.state.OwnedSlots;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.shard.state.Rows;
@@ -110,7 +110,8 @@ public final class Intakes {
         int live = 0;
         for (byte[] next = from; next.length > 0;) {
             Rows.Page<ReservationRow> page = keys.reservations.page(next,
-                    key -> move.covers(RowKeys.slotOf(key)) && Arrays.compareUnsigned(key, upTo) < 0, RESERVATIONS_PER_STEP);
+                    key -> move.covers(RowKeys.slotOf(key)) && Arrays.compareUnsigned(key, upTo) < 0,
+                    RESERVATIONS_PER_STEP);
             for (Rows.Row<ReservationRow> row : page.rows()) {
                 KeyReservation reservation = row.value().reservation();
                 if (keys.forgotten(reservation.time())) continue;

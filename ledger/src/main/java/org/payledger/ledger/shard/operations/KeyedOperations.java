@@ -9,17 +9,17 @@ import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.TransactionId;
-import org.payledger.ledger.protocol.KeyReservation;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Evidence;
-import org.payledger.ledger.protocol.flat.KeyedCommand;
+import org.payledger.ledger.protocol.KeyReservation;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.protocol.flat.KeyedCommand;
 import org.payledger.ledger.shard.journal.Journal;
-import org.payledger.ledger.shard.keys.ReservationRow;
 import org.payledger.ledger.shard.keys.KeyBook;
 import org.payledger.ledger.shard.keys.KeyResult;
 import org.payledger.ledger.shard.keys.PassedReservations;
+import org.payledger.ledger.shard.keys.ReservationRow;
 import org.payledger.ledger.shard.moves.Moves;
 import org.payledger.ledger.shard.payments.EarlyNotices;
 import org.payledger.ledger.shard.state.Header;
@@ -112,7 +112,8 @@ public final class KeyedOperations {
         KeyHash key = command.reservation().key();
         byte[] row = RowKeys.key(key);
         KeyReservation lapsed = ownedSlots.owns(key.slot()) ? keys.reservation(row) : null;
-        if (lapsed == null || lapsed.time() != command.lapsedTime()) return reserve(KeyedCommand.of(command.reservation()));
+        if (lapsed == null || lapsed.time() != command.lapsedTime())
+            return reserve(KeyedCommand.of(command.reservation()));
         if (recovery.inDoubt()) return recovery.doubts();
         if (!keys.reallyPastWindow(lapsed.time())) {
             put(key, new KeyReservation(lapsed.fingerprint(), lapsed.shard(), header.clock));
@@ -142,7 +143,9 @@ public final class KeyedOperations {
 
     public Reply restate(Command.Restate command) {
         KeyHash key = command.key();
-        KeyResult result = keys.forgotten(command.reservationTime()) ? null : keys.result(key, command.reservationTime());
+        KeyResult result = keys.forgotten(command.reservationTime())
+                ? null
+                : keys.result(key, command.reservationTime());
         if (result == null) return Reply.ABSENT;
         keys.results.put(RowKeys.result(header.clock, key.digest()),
                 result instanceof KeyResult.Posted(long position)
@@ -170,7 +173,8 @@ public final class KeyedOperations {
         for (Rows.Row<ReservationRow> row : keys.reservations.page(RowKeys.key(KeyHash.firstWith(prefix)),
                 key -> RowKeys.keyOf(key).prefix() == prefix, 1).rows()) {
             KeyReservation reservation = row.value().reservation();
-            if (!keys.forgotten(reservation.time())) return new Reply.FoundReservation(RowKeys.keyOf(row.key()), reservation);
+            if (!keys.forgotten(reservation.time()))
+                return new Reply.FoundReservation(RowKeys.keyOf(row.key()), reservation);
         }
         return Reply.ABSENT;
     }
@@ -195,7 +199,8 @@ public final class KeyedOperations {
     private Reply executeFirst(KeyedCommand command, long reservationTime) {
         if (recovery.holdsBack()) return recovery.doubts();
         boolean late = keys.pastWindow(reservationTime);
-        if ((late && header.ageing.timed()) || recovery.isFenced(command.slot, reservationTime)) return new Reply.Lapsed();
+        if ((late && header.ageing.timed()) || recovery.isFenced(command.slot, reservationTime))
+            return new Reply.Lapsed();
         journal.executing(KeyHash.prefix(command.slot, command.keyHigh), command.actor);
         Reply reply;
         if (late) {
@@ -250,7 +255,9 @@ public final class KeyedOperations {
         KeyHash key = query.key();
         if (query.anyway() != null) {
             KeyReservation reservation = keys.reservation(RowKeys.key(key));
-            return reservation == null ? Reply.ABSENT : new Reply.Reserved(reservation.shard(), reservation.time(), false);
+            return reservation == null
+                    ? Reply.ABSENT
+                    : new Reply.Reserved(reservation.shard(), reservation.time(), false);
         }
         boolean isDoubted = query.reservationTime() == 0 && recovery.inDoubt() && ownedSlots.owns(key.slot());
         if (isDoubted) return recovery.doubts();

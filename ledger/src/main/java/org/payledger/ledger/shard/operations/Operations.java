@@ -20,13 +20,13 @@ import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.PayoutTerms;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
-import org.payledger.ledger.model.tracking.Sequel;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.model.tracking.Sequel;
 import org.payledger.ledger.protocol.Evidence;
-import org.payledger.ledger.protocol.flat.KeyedCommand;
-import org.payledger.ledger.protocol.flat.PaymentOperation;
 import org.payledger.ledger.protocol.Rank;
 import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.protocol.flat.KeyedCommand;
+import org.payledger.ledger.protocol.flat.PaymentOperation;
 import org.payledger.ledger.shard.accounts.Account;
 import org.payledger.ledger.shard.accounts.AccountBook;
 import org.payledger.ledger.shard.accounts.AccountRecovery;
@@ -63,7 +63,8 @@ public final class Operations {
     private byte[] fees = {};
     private byte[] funding = {};
 
-    public Operations(Header header, AccountBook book, Journal journal, Postings postings, Holds holds, Payments payments,
+    public Operations(Header header, AccountBook book, Journal journal, Postings postings, Holds holds,
+            Payments payments,
             OwnedSlots ownedSlots, Recovery recovery, ResendingGate resending, Predicate<KeyHash> deductionWaits) {
         this.resending = resending;
         this.ownedSlots = ownedSlots;
@@ -99,7 +100,8 @@ public final class Operations {
             case Operation.Payment _ -> throw new IllegalStateException("a payment is read in place");
             case Operation.Sale operation -> sales.sell(operation, command.key(), disputed, evidence);
             case Operation.Transfer operation -> transfer(operation, rank, evidence);
-            case Operation.Legs operation -> post(_ -> new Cause.Legs(operation.metadata()), operation.legs(), null, rank, evidence);
+            case Operation.Legs operation ->
+                post(_ -> new Cause.Legs(operation.metadata()), operation.legs(), null, rank, evidence);
             case Operation.Hold operation ->
                 operation.processor() == null ? hold(operation, evidence) : sales.authorize(operation, evidence);
             case Operation.Capture operation ->
@@ -107,8 +109,10 @@ public final class Operations {
             case Operation.Release operation -> holds.whileOpen(operation.hold(),
                     hold -> new Reply.Posted(holds.release(hold, false), false));
             case Operation.Refund operation -> payments.refund(operation, command.key(), reservationTime, evidence);
-            case Operation.Update operation -> atHome(operation.account(), reservationTime, home -> update(home, operation));
-            case Operation.SetTerms operation -> atHome(operation.account(), reservationTime, home -> setTerms(home, operation));
+            case Operation.Update operation ->
+                atHome(operation.account(), reservationTime, home -> update(home, operation));
+            case Operation.SetTerms operation ->
+                atHome(operation.account(), reservationTime, home -> setTerms(home, operation));
             case Operation.Reversal operation -> reverse(operation, rank, evidence);
         };
     }
@@ -174,7 +178,8 @@ public final class Operations {
         useCurrency(currency);
         Posting legs = postings.begin()
                 .add(operation.bytes, operation.customerFrom, operation.customerLength, currency, -operation.amount)
-                .add(operation.bytes, operation.merchantFrom, operation.merchantLength, currency, operation.amount - operation.fee)
+                .add(operation.bytes, operation.merchantFrom, operation.merchantLength, currency,
+                        operation.amount - operation.fee)
                 .add(fees, 0, fees.length, currency, operation.fee);
         legs.line(Cause.Payment.MERCHANT).inHistory = true;
         // Early facts are applied with the payment, whose own credits pay for them; they can lack only an open account.
@@ -223,7 +228,8 @@ public final class Operations {
         boolean takesLess = operation.ifShort() == IfShort.MOVE_LESS;
         Cause cause = new Cause.Transfer(operation.metadata(), operation.ifShort(),
                 takesLess ? Long.valueOf(operation.amount()) : null);
-        LongFunction<List<Leg>> legs = amount -> Postings.move(operation.from(), operation.to(), operation.currency(), amount);
+        LongFunction<List<Leg>> legs = amount -> Postings.move(operation.from(), operation.to(), operation.currency(),
+                amount);
         LongFunction<Reply> move = amount -> post(_ -> cause, legs.apply(amount), operation.ifShort(), rank, evidence);
         if (!takesLess) return move.apply(operation.amount());
         Reply unusable = postings.unusable(postings.begin().of(legs.apply(operation.amount())), List.of(), evidence);
@@ -237,13 +243,15 @@ public final class Operations {
 
     private Reply hold(Operation.Hold operation, List<Evidence> evidence) {
         Posting legs = postings.begin()
-                .of(Postings.move(operation.customer(), operation.merchant(), operation.currency(), operation.amount()));
+                .of(Postings.move(operation.customer(), operation.merchant(), operation.currency(),
+                        operation.amount()));
         Reply obstacle = postings.unusable(legs, PAYMENT_KINDS, evidence);
         if (obstacle == null) obstacle = postings.unfunded(legs, Postings.VOLUNTARY, evidence);
         return obstacle != null ? obstacle : new Reply.Posted(holds.place(operation), false);
     }
 
-    private Reply capture(Recorded hold, Operation.Capture operation, KeyHash key, boolean disputed, List<Evidence> evidence) {
+    private Reply capture(Recorded hold, Operation.Capture operation, KeyHash key, boolean disputed,
+            List<Evidence> evidence) {
         Cause.Hold terms = (Cause.Hold) hold.cause();
         if (holds.isInDoubt(hold)) return new Reply.Leapt();
         if (hold.position() <= holds.stops.lastOfHiddenAge()) return new Reply.ClocksUnchecked();
@@ -253,8 +261,10 @@ public final class Operations {
         boolean hasReference = terms.metadata().reference() != null || operation.metadata().reference() != null;
         if (terms.processor() != null || operation.splits() != null || hasReference || operation.flags() != null)
             return sales.capture(hold, operation, key, disputed, evidence);
-        Reply obstacle = pay(PaymentOperation.of(new Operation.Payment(terms.customer(), terms.merchant(), operation.amount(),
-                operation.fee(), terms.currency(), operation.metadata())), hold, disputed, evidence);
+        Reply obstacle = pay(
+                PaymentOperation.of(new Operation.Payment(terms.customer(), terms.merchant(), operation.amount(),
+                        operation.fee(), terms.currency(), operation.metadata())),
+                hold, disputed, evidence);
         if (obstacle != null) return obstacle;
         Recorded payment = journal.last();
         holds.end(hold, new Sequel.Captured(payment.id()));
@@ -270,7 +280,8 @@ public final class Operations {
         if (journal.track(original).sequel() != null) return Reply.Refused.of(Refusal.Reason.ALREADY_REVERSED);
         boolean ofTransfer = original.cause() instanceof Cause.Transfer;
         Reply reply = post(
-                next -> new Cause.Reversal(next.earlier(original), ofTransfer, operation.metadata(), operation.ifShort()),
+                next -> new Cause.Reversal(next.earlier(original), ofTransfer, operation.metadata(),
+                        operation.ifShort()),
                 original.entries().stream()
                         .map(entry -> new Leg(entry.account(), entry.currency(), -entry.amount())).toList(),
                 operation.ifShort(), rank, evidence);

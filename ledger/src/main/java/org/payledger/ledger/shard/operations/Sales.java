@@ -17,8 +17,8 @@ import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.PaymentTotals;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
-import org.payledger.ledger.model.tracking.Sequel;
 import org.payledger.ledger.model.Split;
+import org.payledger.ledger.model.tracking.Sequel;
 import org.payledger.ledger.protocol.Evidence;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.accounts.Debit;
@@ -58,7 +58,8 @@ final class Sales {
     /** A card's hold reserves nothing, so it only checks its accounts. */
     Reply authorize(Operation.Hold operation, List<Evidence> evidence) {
         Reply obstacle = unusable(new PaymentTerms(operation.processor(), orNull(operation.customer()),
-                List.of(new Split(operation.merchant(), operation.amount(), 0)), false, operation.currency()), false, evidence);
+                List.of(new Split(operation.merchant(), operation.amount(), 0)), false, operation.currency()), false,
+                evidence);
         return obstacle != null ? obstacle : new Reply.Posted(holds.place(operation), false);
     }
 
@@ -75,7 +76,8 @@ final class Sales {
             obstacle = unfunded(terms, false, true, evidence);
         if (obstacle != null) return obstacle;
         boolean inherits = held.processor() != null || held.metadata().reference() != null;
-        Recorded payment = post(terms, inherits ? operation.metadata().orElse(held.metadata()) : operation.metadata(), hold,
+        Recorded payment = post(terms, inherits ? operation.metadata().orElse(held.metadata()) : operation.metadata(),
+                hold,
                 inherits ? operation.metadata() : null);
         holds.end(hold, new Sequel.Captured(payment.id()));
         payments.applyEarly(payment, holds.notices.take(hold));

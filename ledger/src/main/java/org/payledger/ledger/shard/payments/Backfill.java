@@ -19,9 +19,9 @@ import org.payledger.ledger.protocol.Parcel;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.protocol.UntracedKeys;
 import org.payledger.ledger.shard.journal.Journal;
-import org.payledger.ledger.shard.keys.ReservationRow;
 import org.payledger.ledger.shard.keys.KeyBook;
 import org.payledger.ledger.shard.keys.KeyUses;
+import org.payledger.ledger.shard.keys.ReservationRow;
 import org.payledger.ledger.shard.state.Header;
 import org.payledger.ledger.shard.state.PageEnds;
 import org.payledger.ledger.shard.state.Registers;
@@ -135,7 +135,8 @@ public final class Backfill {
     private Reply reservations(Stored walk, byte[] cursor) {
         Rows.Page<ReservationRow> page = keys.reservations.page(cursor, _ -> uses.areKept(), ROWS_PER_PAGE);
         List<Parcel.OfUse> found = page.rows().stream()
-                .filter(row -> row.value().reservation().time() <= walk.since && !row.value().equals(ReservationRow.VOID))
+                .filter(row -> row.value().reservation().time() <= walk.since
+                        && !row.value().equals(ReservationRow.VOID))
                 .map(row -> uses.old(RowKeys.keyOf(row.key()).prefix(), row.value().reservation().time())).toList();
         return new Reply.Backfill(found, List.of(), List.of(), walk.place,
                 new BackfillPlace(walk.place.round(), page.isLast() ? null : page.next(), 0));

@@ -12,11 +12,11 @@ import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Deductions;
 import org.payledger.ledger.model.Facts;
-import org.payledger.ledger.model.tracking.PaymentState;
-import org.payledger.ledger.model.tracking.PaymentState.Attempt;
 import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.PaymentTotals;
 import org.payledger.ledger.model.Release;
+import org.payledger.ledger.model.tracking.PaymentState;
+import org.payledger.ledger.model.tracking.PaymentState.Attempt;
 import org.payledger.ledger.shard.cases.PaymentCase;
 
 /** Which charge a payment is bound to, and so its totals and what is odd about it. All follow from its state alone. */

@@ -19,16 +19,16 @@ import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.PaymentTotals;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
-import org.payledger.ledger.protocol.KeyReservation;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Evidence;
-import org.payledger.ledger.protocol.flat.KeyedCommand;
+import org.payledger.ledger.protocol.KeyReservation;
 import org.payledger.ledger.protocol.Move;
 import org.payledger.ledger.protocol.Parcel;
 import org.payledger.ledger.protocol.Parked;
 import org.payledger.ledger.protocol.ParkedPage;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.protocol.flat.KeyedCommand;
 import org.payledger.ledger.shard.cases.Cases;
 import org.payledger.ledger.shard.journal.Journal;
 import org.payledger.ledger.shard.keys.KeyBook;
@@ -228,7 +228,8 @@ public final class EarlyNotices {
         if (queue != null && parked.count(queue) >= MAX_PER_KEY && !parked.has(key, command.notice())) {
             return cases.unmatched(key.slot(), command.key(), command.notice());
         }
-        parked.add(key, new ParkedPage(command.key(), header.clock, List.of(command.notice())), command.reservationTime());
+        parked.add(key, new ParkedPage(command.key(), header.clock, List.of(command.notice())),
+                command.reservationTime());
         return new Reply.Kept();
     }
 
@@ -426,7 +427,9 @@ public final class EarlyNotices {
         } else if (reservationTime == 0) {
             return new Verdict.PassOn(ownedSlots.moved(key.slot()));
         }
-        KeyResult result = reservationTime == 0 || keys.forgotten(reservationTime) ? null : keys.result(key, reservationTime);
+        KeyResult result = reservationTime == 0 || keys.forgotten(reservationTime)
+                ? null
+                : keys.result(key, reservationTime);
         if (result == null) {
             if (!owner && confirmed == null) return new Verdict.PassOn(new Reply.Unsure());
             IntPredicate overdue = overdue(key, queue, reservationTime);

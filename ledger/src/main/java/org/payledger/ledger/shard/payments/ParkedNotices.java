@@ -39,7 +39,8 @@ public final class ParkedNotices {
      * @param next the number of the next notice, which is also how many have come
      * @param disputed whether one is about a dispute
      */
-    public record Queue(String key, long reservationTime, long since, long touched, int first, int next, boolean disputed) {}
+    public record Queue(String key, long reservationTime, long since, long touched, int first, int next,
+            boolean disputed) {}
 
     final WaitedFailures failures;
 
@@ -123,8 +124,9 @@ public final class ParkedNotices {
             disputed |= notice.isDispute();
         }
         long since = hasOwnTimes() || next == queue.next ? queue.since : Math.max(queue.since, page.since());
-        queues.put(queueKey(key), new Queue(queue.key, Math.max(queue.reservationTime, reservationTime), since, header.clock,
-                queue.first, next, disputed));
+        queues.put(queueKey(key),
+                new Queue(queue.key, Math.max(queue.reservationTime, reservationTime), since, header.clock,
+                        queue.first, next, disputed));
     }
 
     /** Some notices from a number on. They are read singly, as a scan would pass over every deleted row after them. */
@@ -161,7 +163,8 @@ public final class ParkedNotices {
             return true;
         }
         queues.put(queueKey(key),
-                new Queue(queue.key, queue.reservationTime, queue.since, header.clock, first, queue.next, queue.disputed));
+                new Queue(queue.key, queue.reservationTime, queue.since, header.clock, first, queue.next,
+                        queue.disputed));
         return false;
     }
 

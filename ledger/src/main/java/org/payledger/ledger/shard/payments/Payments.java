@@ -19,17 +19,17 @@ import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Leg;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Operation;
-import org.payledger.ledger.model.tracking.PaymentState;
 import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.PaymentTotals;
 import org.payledger.ledger.model.Recorded;
-import org.payledger.ledger.model.tracking.RefundIds;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.Release;
 import org.payledger.ledger.model.SearchBy;
+import org.payledger.ledger.model.TransactionId;
+import org.payledger.ledger.model.tracking.PaymentState;
+import org.payledger.ledger.model.tracking.RefundIds;
 import org.payledger.ledger.model.tracking.Sequel;
 import org.payledger.ledger.model.tracking.Tracked;
-import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Evidence;
 import org.payledger.ledger.protocol.Query;
@@ -234,8 +234,9 @@ public final class Payments {
         Reply released = unlessRefund(operation, known, before.release(), payment.terms);
         if (released != null) return released;
         // The processor's notice of a refund may come before the request for it.
-        if (known.asked() > 0 || (known.isReported() && !known.admits(operation.amount())) || (!version7 && (known.failed()
-                || known.tries().cancelled() || known.tries().failures().stream().anyMatch(before::counts)))) {
+        if (known.asked() > 0 || (known.isReported() && !known.admits(operation.amount()))
+                || (!version7 && (known.failed()
+                        || known.tries().cancelled() || known.tries().failures().stream().anyMatch(before::counts)))) {
             return Reply.Refused.of(Refusal.Reason.REFUND_EXISTS);
         }
         if (!known.isReported() && payment.state.requests() >= Operation.Refund.MAX_PER_PAYMENT) {

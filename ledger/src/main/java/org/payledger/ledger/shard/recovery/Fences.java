@@ -36,7 +36,8 @@ public final class Fences {
      * @param everyReservationBefore earlier reservations are fenced whatever their slot
      * @param password null while no forced quorum has touched the shard
      */
-    private record Stored(List<Fence> all, long latest, long everyReservationBefore, @Since(5) @Nullable Long password) {}
+    private record Stored(List<Fence> all, long latest, long everyReservationBefore,
+            @Since(5) @Nullable Long password) {}
 
     private final Rows<Stored> rows;
     private final Header header;

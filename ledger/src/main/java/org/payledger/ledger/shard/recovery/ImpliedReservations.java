@@ -18,16 +18,16 @@ import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
-import org.payledger.ledger.protocol.KeyReservation;
 import org.payledger.ledger.protocol.Doubt;
 import org.payledger.ledger.protocol.GuessedTags;
+import org.payledger.ledger.protocol.KeyReservation;
 import org.payledger.ledger.protocol.Parcel;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.journal.Journal;
-import org.payledger.ledger.shard.keys.ReservationRow;
 import org.payledger.ledger.shard.keys.KeyBook;
 import org.payledger.ledger.shard.keys.KeyResult;
+import org.payledger.ledger.shard.keys.ReservationRow;
 import org.payledger.ledger.shard.payments.Payments;
 import org.payledger.ledger.shard.state.OwnedSlots;
 import org.payledger.ledger.shard.state.RowKeys;
@@ -63,7 +63,8 @@ public final class ImpliedReservations {
             return postedAtOnce(query, after);
         }
         byte[] from = query.cursor().length > 0 ? query.cursor() : RowKeys.result(after + 1, new Digest(0, 0));
-        Rows.Page<KeyResult> page = keys.results.page(from, key -> reservationTimeOf(key) <= query.until(), RESULTS_PER_PAGE);
+        Rows.Page<KeyResult> page = keys.results.page(from, key -> reservationTimeOf(key) <= query.until(),
+                RESULTS_PER_PAGE);
         List<Parcel> reservations = new ArrayList<>();
         long firstWithPrefix = Long.MAX_VALUE;
         for (Rows.Row<KeyResult> row : page.rows()) {

@@ -10,9 +10,9 @@ import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Register;
 import org.payledger.ledger.model.SlotMap;
-import org.payledger.ledger.protocol.KeyReservation;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Doubt;
+import org.payledger.ledger.protocol.KeyReservation;
 import org.payledger.ledger.protocol.Mended;
 import org.payledger.ledger.protocol.Milestones;
 import org.payledger.ledger.protocol.Milestones.Duty;
@@ -237,7 +237,8 @@ public final class LostReservations implements MoveRecovery {
     /** Takes the record of a force request that every shard has answered. A forced quorum that has none is an older release's. */
     public Reply record(Command.Forced forceRequest) {
         if (awaitsRecord && header.follows(RuleVersion.V0_6)) {
-            setDue(new Due(forceRequest.recovery().duty() == Duty.OLD_MENDING ? Duty.OLD_MENDING : Duty.KEYS_AND_ACCOUNTS,
+            setDue(new Due(
+                    forceRequest.recovery().duty() == Duty.OLD_MENDING ? Duty.OLD_MENDING : Duty.KEYS_AND_ACCOUNTS,
                     Objects.requireNonNull(dues.get(RowKeys.DUTY)).oldLossMicros));
             registers.set(Mended.setSound(registers.get(Mended.SOUND_REGISTER), forceRequest.recovery().soundMicros()));
         }
@@ -348,7 +349,8 @@ public final class LostReservations implements MoveRecovery {
         if (command.last() && header.follows(RuleVersion.V0_6) && fences.barsFrame()) return fences.refusal();
         boolean allTaken = true;
         for (Parcel parcel : command.reservations()) {
-            if (parcel instanceof Parcel.OfReservation(KeyHash key, KeyReservation reservation)) allTaken &= adopt.test(key, reservation);
+            if (parcel instanceof Parcel.OfReservation(KeyHash key, KeyReservation reservation))
+                allTaken &= adopt.test(key, reservation);
         }
         if (command.last()) {
             if (header.follows(RuleVersion.V0_4)) fences.putUp(command.doubt());

@@ -7,8 +7,8 @@ import java.util.function.ObjLongConsumer;
 import java.util.stream.Collectors;
 import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.KeyHash;
-import org.payledger.ledger.protocol.KeyReservation;
 import org.payledger.ledger.protocol.Deed;
+import org.payledger.ledger.protocol.KeyReservation;
 import org.payledger.ledger.protocol.NewRow;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
@@ -42,11 +42,13 @@ public final class RivalResults {
             query.deeds().forEach(deed -> meet.accept(deed, decidedReservation(keys, deed.key())));
             from = RowKeys.result(query.after() + 1, new Digest(0, 0));
         }
-        Rows.Page<KeyResult> page = keys.results.page(from, key -> ImpliedReservations.reservationTimeOf(key) <= query.until(),
+        Rows.Page<KeyResult> page = keys.results.page(from,
+                key -> ImpliedReservations.reservationTimeOf(key) <= query.until(),
                 RESULTS_PER_PAGE);
         for (Rows.Row<KeyResult> row : page.rows()) {
             for (Deed deed : deeds.getOrDefault(RowKeys.digestOf(row.key()), List.of())) {
-                if (impliesItsReservation(row.value())) meet.accept(deed, ImpliedReservations.reservationTimeOf(row.key()));
+                if (impliesItsReservation(row.value()))
+                    meet.accept(deed, ImpliedReservations.reservationTimeOf(row.key()));
             }
         }
         return new Reply.Rivalled(rivalled, page.next());

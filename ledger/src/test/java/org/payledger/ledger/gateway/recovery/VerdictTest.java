@@ -14,7 +14,8 @@ import org.payledger.ledger.protocol.Reply.MoveHistory;
 
 /** Where copies from two sides of a forced quorum are given force requests together, the one from the side that was given up is declined. */
 final class VerdictTest {
-    private static final List<Forcing> FIRST_FORCE_REQUESTS = List.of(new Forcing(0, 10, true), new Forcing(1, 11, true));
+    private static final List<Forcing> FIRST_FORCE_REQUESTS = List.of(new Forcing(0, 10, true),
+            new Forcing(1, 11, true));
     private static final List<Forcing> RIVAL_ORDERS = List.of(new Forcing(0, 20, true), new Forcing(1, 21, true));
     private static final List<Handover> HANDOVER = List.of(new Handover(new Move(0, 8, 0, 1, 5), 7));
 

@@ -3,10 +3,6 @@ package org.payledger.ledger.protocol.flat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.payledger.ledger.protocol.Command;
-import org.payledger.ledger.protocol.Evidence;
-import org.payledger.ledger.protocol.Frames;
-import org.payledger.ledger.protocol.Reply;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -17,6 +13,10 @@ import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Evidence;
+import org.payledger.ledger.protocol.Frames;
+import org.payledger.ledger.protocol.Reply;
 
 /** What is written and read without records must be what the records' codec writes and reads. */
 final class FlatMessagesTest {

@@ -15,9 +15,9 @@ import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
-import org.payledger.ledger.protocol.KeyReservation;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Frames;
+import org.payledger.ledger.protocol.KeyReservation;
 import org.payledger.ledger.protocol.Move;
 import org.payledger.ledger.protocol.Parcel;
 import org.payledger.ledger.protocol.Query;
@@ -63,7 +63,8 @@ final class LiveReservationsTest {
         shard.end();
         Move move = ((Reply.Moving) first(begun)).move();
         for (int row = 0; row < ROWS; row++) {
-            KeyReservation reservation = new KeyReservation(new Digest(1, 2), 0, isLive.test(row) ? shard.clock() : NOW);
+            KeyReservation reservation = new KeyReservation(new Digest(1, 2), 0,
+                    isLive.test(row) ? shard.clock() : NOW);
             if (isLive.test(row) || keepsExpired) {
                 store.put(Table.CLAIMS, RowKeys.key(new KeyHash(row / 100, new Digest(row, 0))),
                         ReservationRow.CODEC.encode(new ReservationRow(reservation, 0)));

@@ -18,11 +18,11 @@ import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.Transaction;
-import org.payledger.ledger.protocol.KeyReservation;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Consignment;
 import org.payledger.ledger.protocol.Doubt;
 import org.payledger.ledger.protocol.Frames;
+import org.payledger.ledger.protocol.KeyReservation;
 import org.payledger.ledger.protocol.Move;
 import org.payledger.ledger.protocol.Parcel;
 import org.payledger.ledger.protocol.Query;
@@ -71,7 +71,8 @@ final class ReservationRowTest {
         write(new Command.Unpack(move,
                 List.of(new Parcel.OfReservation(KEY, new KeyReservation(FINGERPRINT, 1, paid.time() + 1))),
                 new Consignment(attempt, 0, null)));
-        assertThat(write(new Command.ReserveKey(KEY, FINGERPRINT, 0, null))).isInstanceOfSatisfying(Reply.Reserved.class,
+        assertThat(write(new Command.ReserveKey(KEY, FINGERPRINT, 0, null))).isInstanceOfSatisfying(
+                Reply.Reserved.class,
                 reservation -> assertThat(reservation.shard()).isOne());
         assertStepTwoIsAReplay();
     }
@@ -124,7 +125,8 @@ final class ReservationRowTest {
         byte[] cursor = {};
         do {
             Reply.Parcels page = (Reply.Parcels) only(
-                    shard.read(frame(Frames.QUERIES, new Query.ImpliedReservations(doubt, nowMicros, cursor, skipsOld))));
+                    shard.read(
+                            frame(Frames.QUERIES, new Query.ImpliedReservations(doubt, nowMicros, cursor, skipsOld))));
             reservations.addAll(page.parcels());
             cursor = page.cursor();
         } while (cursor.length > 0);

@@ -2,15 +2,6 @@ package org.payledger.server.cluster.api;
 
 import static java.util.stream.Collectors.toMap;
 
-import org.payledger.server.cluster.ClusterMap;
-import org.payledger.server.cluster.Finalization;
-import org.payledger.server.cluster.HeapRoom;
-import org.payledger.server.cluster.Member;
-import org.payledger.server.cluster.NodeReport;
-import org.payledger.server.cluster.Placement;
-import org.payledger.server.cluster.SlotMove;
-import org.payledger.server.cluster.TieBreak;
-import org.payledger.server.cluster.ZoneSpread;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -27,6 +18,15 @@ import org.payledger.ledger.protocol.Resending;
 import org.payledger.ledger.protocol.UncheckedStop;
 import org.payledger.server.archive.ArchiveStatus;
 import org.payledger.server.audit.findings.Finding;
+import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.cluster.Finalization;
+import org.payledger.server.cluster.HeapRoom;
+import org.payledger.server.cluster.Member;
+import org.payledger.server.cluster.NodeReport;
+import org.payledger.server.cluster.Placement;
+import org.payledger.server.cluster.SlotMove;
+import org.payledger.server.cluster.TieBreak;
+import org.payledger.server.cluster.ZoneSpread;
 import org.payledger.server.host.log.ClusterVersions;
 
 /**

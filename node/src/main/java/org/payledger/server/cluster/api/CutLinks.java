@@ -1,12 +1,12 @@
 package org.payledger.server.cluster.api;
 
-import org.payledger.server.cluster.ClusterMap;
-import org.payledger.server.cluster.NodeReport;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeSet;
+import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.cluster.NodeReport;
 
 /** Tells a cut link from a dead node, by which of their fellow voters the nodes that report say that they hear. */
 final class CutLinks {

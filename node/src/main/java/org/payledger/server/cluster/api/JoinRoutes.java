@@ -2,9 +2,6 @@ package org.payledger.server.cluster.api;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import org.payledger.server.cluster.ClusterContext;
-import org.payledger.server.cluster.ClusterMap;
-import org.payledger.server.cluster.JoinTokens;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -17,6 +14,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.Actor;
 import org.payledger.server.auth.Secrets;
+import org.payledger.server.cluster.ClusterContext;
+import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.cluster.JoinTokens;
 import org.payledger.server.cluster.JoinTokens.Applicant;
 import org.payledger.server.config.ConfigFiles;
 import org.payledger.server.config.NodeConfig;

@@ -1,8 +1,5 @@
 package org.payledger.server.cluster.api;
 
-import org.payledger.server.cluster.ClusterContext;
-import org.payledger.server.cluster.ClusterMap;
-import org.payledger.server.cluster.Regions;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -11,6 +8,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.ReplicaStatus.Phase;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.server.cluster.ClusterContext;
+import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.cluster.Regions;
 import org.payledger.server.host.Hosts;
 import org.payledger.server.host.ShardHost;
 import org.payledger.server.http.Permission;

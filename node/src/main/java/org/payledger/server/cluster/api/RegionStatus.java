@@ -1,15 +1,15 @@
 package org.payledger.server.cluster.api;
 
-import org.payledger.server.cluster.ClusterMap;
-import org.payledger.server.cluster.Member;
-import org.payledger.server.cluster.NodeReport;
-import org.payledger.server.cluster.Regions;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.server.archive.ArchiveSettings;
+import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.cluster.Member;
+import org.payledger.server.cluster.NodeReport;
+import org.payledger.server.cluster.Regions;
 import org.payledger.server.cluster.api.ClusterStatus.Shard;
 
 /**

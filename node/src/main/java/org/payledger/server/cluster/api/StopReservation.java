@@ -1,12 +1,12 @@
 package org.payledger.server.cluster.api;
 
-import org.payledger.server.cluster.NodeReport;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
+import org.payledger.server.cluster.NodeReport;
 
 /**
  * A node's leave to stop. The node counts as down until it has restarted, or the leave has lapsed.

@@ -2,8 +2,6 @@ package org.payledger.server.cluster.api;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import org.payledger.server.cluster.Census;
-import org.payledger.server.cluster.ClusterContext;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -12,6 +10,8 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.payledger.codec.Codec;
 import org.payledger.ledger.model.Register;
+import org.payledger.server.cluster.Census;
+import org.payledger.server.cluster.ClusterContext;
 import org.payledger.server.http.Lane;
 import org.payledger.server.http.Permission;
 import org.payledger.server.http.Problem;

@@ -1,7 +1,7 @@
 package org.payledger.server.cluster.slots;
 
-import org.payledger.server.cluster.SlotMove;
 import org.payledger.ledger.gateway.moves.Pause;
+import org.payledger.server.cluster.SlotMove;
 
 /**
  * How many slots to move to one shard at once. Requests for them wait while their accounts pass over, a page at a time, so a slow

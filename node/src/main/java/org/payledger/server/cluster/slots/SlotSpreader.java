@@ -1,10 +1,5 @@
 package org.payledger.server.cluster.slots;
 
-import org.payledger.server.cluster.Chore;
-import org.payledger.server.cluster.ClusterContext;
-import org.payledger.server.cluster.ClusterMap;
-import org.payledger.server.cluster.RollCall;
-import org.payledger.server.cluster.SlotMove;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -14,6 +9,11 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.server.cluster.Chore;
+import org.payledger.server.cluster.ClusterContext;
+import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.cluster.RollCall;
+import org.payledger.server.cluster.SlotMove;
 import org.payledger.server.routing.BackgroundGateway;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

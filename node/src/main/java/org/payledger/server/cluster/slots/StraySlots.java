@@ -2,14 +2,14 @@ package org.payledger.server.cluster.slots;
 
 import static org.payledger.server.cluster.Chore.DONE;
 
-import org.payledger.server.cluster.ClusterContext;
-import org.payledger.server.cluster.ClusterMap;
-import org.payledger.server.cluster.SlotMove;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.payledger.ledger.gateway.recovery.SlotOwners;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.server.cluster.ClusterContext;
+import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.cluster.SlotMove;
 import org.payledger.server.host.Hosts;
 import org.payledger.server.host.ShardHost;
 import org.payledger.server.routing.BackgroundGateway;

@@ -2,17 +2,17 @@ package org.payledger.server.cluster.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.payledger.server.cluster.ClusterMap;
-import org.payledger.server.cluster.Finalization;
-import org.payledger.server.cluster.FirstShardTrouble;
-import org.payledger.server.cluster.NodeReport;
-import org.payledger.server.cluster.Placement;
-import org.payledger.server.cluster.Clusters;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.payledger.consensus.ReplicaStatus.Phase;
 import org.payledger.ledger.model.ShardStatus;
 import org.payledger.server.api.Contract;
+import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.cluster.Clusters;
+import org.payledger.server.cluster.Finalization;
+import org.payledger.server.cluster.FirstShardTrouble;
+import org.payledger.server.cluster.NodeReport;
+import org.payledger.server.cluster.Placement;
 import org.payledger.server.config.ConfigFiles;
 import org.payledger.server.host.log.ClusterVersions;
 import org.payledger.server.http.Response;

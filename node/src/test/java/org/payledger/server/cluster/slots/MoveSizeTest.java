@@ -2,9 +2,9 @@ package org.payledger.server.cluster.slots;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.payledger.server.cluster.SlotMove;
 import org.junit.jupiter.api.Test;
 import org.payledger.ledger.gateway.moves.Pause;
+import org.payledger.server.cluster.SlotMove;
 
 class MoveSizeTest {
     private final MoveSize size = new MoveSize();
