@@ -135,7 +135,7 @@ The entries are committed by then, so a shard that fails the second check answer
 ### Every shard answers
 
 Once its peers have agreed, the replica, which is here called the **copy**, asks every shard that its map, the operator's map or any answer names. A shard's leader puts up a
-[fence](../docs/internals/loss-recovery.md#fences) and then answers. A shard with no quorum answers through its own copy that has an order, and no such copy obeys until all have passed.
+[fence](../docs/internals/loss-recovery.md#fencing-tokens) and then answers. A shard with no quorum answers through its own copy that has an order, and no such copy obeys until all have passed.
 The order waits for up to two minutes for a shard that has a running replica, and is declined at once if none answers. An added shard that is still being founded need not answer unless
 an answer names it, since it remembers nothing of the others until slots begin to move to it.
 

@@ -29,7 +29,10 @@ public record ForceRequest(List<Integer> gone, boolean unused,
     /** How a replica's problem begins once it has declined a force request, and while it waits for other groups. */
     public static final String DECLINED = "it declined to force a quorum: ";
     public static final String WAITS = "its request to force a quorum waits: ";
-    /** The answer to a force request that was never weighed, so that a new one may fare better. */
+    /**
+     * The answer to a force request that was never weighed, so that a new one may fare better.
+     * It is stored, and the command line of any release compares it, so its words must not change.
+     */
     public static final String VOID = DECLINED + "the order was given before it started";
 
     public ForceRequest {
