@@ -984,3 +984,17 @@ Models that wrote none of these changes read them, except where a row says other
 | The audit's tests of notes | One overflows the notes with holds, and one checks a further round | Not read by another |
 | The invariant "A store keeps its proof" | It excuses a shard with a copy from the archive, and one test's planted finding | A reader found a wider excuse, which was narrowed to this. Nobody read the result |
 | `Plan.logRoomBytes` | Only seeds from 100,000,000,000 keep old log | As the reader proposed, since half of the earlier seeds had stopped making copies |
+
+## With payout terms, early restores and HTTP/2
+
+Models that wrote none of these changes read them, except where a row says otherwise.
+
+| Test | Change | The reader's verdict |
+|---|---|---|
+| `LostFirstMoveTest`, `ForcedGrowthTest` | A count of shards now includes a forced one without slots, so their set-up looks at the slots | As strict |
+| `ImportCrashTest` and its `Move` | Stand-in nodes report that they hold the final states | As strict, but its crash points now vary with timing |
+| `Durability.checkStore`, `Backups.check` | A stub may stand for a file that is still remote, and half of the seeds also restore early | As strict, and stricter |
+| `RemoteHistoryTest` | It is new, and excuses read errors because its source goes down | **The excuse is never lifted** |
+| The judges of refusals and payments | They know payout terms, `keep_fee` and `confirmed` | As strict without those. **With them there are gaps:** a false 402 after midnight passes, so does a missing `owed` or `pending`, seeds with an upgrade skip the check of overpaying, and no test shows that `TermsCheck` can fail |
+| `UnmatchedCheck` | A refund that was answered as an exception must stay listed if nothing tells its charge's outcome ([why](bugs/judge-refuses-a-waiting-refund.md)) | Sound |
+| The benchmark's final check | Other generators hand in ranges ([why](bugs/generators-hand-in-only-acknowledged.md)) | As strict if nothing was given up |
