@@ -998,3 +998,4 @@ Models that wrote none of these changes read them, except where a row says other
 | The judges of refusals and payments | They know payout terms, `keep_fee` and `confirmed` | As strict without those. **With them there are gaps:** a false 402 after midnight passes, so does a missing `owed` or `pending`, seeds with an upgrade skip the check of overpaying, and no test shows that `TermsCheck` can fail |
 | `UnmatchedCheck` | A refund that was answered as an exception must stay listed if nothing tells its charge's outcome ([why](bugs/judge-refuses-a-waiting-refund.md)) | Sound |
 | The benchmark's final check | Other generators hand in ranges ([why](bugs/generators-hand-in-only-acknowledged.md)) | As strict if nothing was given up |
+| `StripeMovesTest`, `UntriedRowsTest`, `SoleFuzzTest` | Known issues were fixed, and a tester's fuzzer joined the suite | As strict, or stricter. The fuzzer passes if nothing answers |

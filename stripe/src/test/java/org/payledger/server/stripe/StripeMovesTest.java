@@ -26,6 +26,7 @@ import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.server.api.Notification;
+import org.payledger.testkit.KnownIssue;
 
 /**
  * A charge's label leaves an unpaid key while a second node has one of its events in hand. That node is paused before
@@ -328,6 +329,25 @@ class StripeMovesTest extends StripeScript {
             race.pay(race.first);
             race.pay(race.second);
             assertThat(race.states()).as(race.first).containsExactly("pending 500", "succeeded 500");
+        }
+    }
+
+    /** No other event of the charge comes during the pause, so nobody takes the move back. */
+    @Test
+    @KnownIssue(symptom = "\\[the payments of first-\\d+\\].*\\[\"failed 0\", \"pending 500\"\\]")
+    void aChargeThatReturnsAfterSuchAPauseConfirmsOnePayment() throws IOException, InterruptedException {
+        boolean paused = true;
+        for (int calls = 0; paused; calls++) {
+            restart(true, false, RuleVersion.V0_7);
+            rig.ledger.announce(RuleVersion.V0_7.number());
+            var race = new Race(calls);
+            paused = rig.sendPausing(race.label(race.second).getFirst(), calls, () -> {
+                assertThatCode(rig::finalizeUpgrade).doesNotThrowAnyException();
+                race.pay(race.first);
+            });
+            rig.send(race.label(race.first));
+            race.pay(race.second);
+            assertThat(race.states()).as("the payments of %s", race.first).containsOnlyOnce("succeeded 500");
         }
     }
 

@@ -74,6 +74,26 @@ final class UntriedRowsTest extends DivergenceScript {
         assertThat(shown).as("the payee's balance").isSubsetOf(1_000L);
     }
 
+    /** A leader with no majority can log nothing, so the checkpoint may come at any time in the outage. */
+    @Test
+    @KnownIssue(symptom = "\\[the payments from an empty account\\] Expecting .*Applied")
+    void norIsItAcknowledgedByASurvivorThatRestartsBeforeItIsForced() {
+        keepBobsSpentBalance();
+        start(bobPays("again", 400));
+        cluster.scheduler.runFor(Duration.ofMillis(5));
+        followers.forEach(id -> cluster.machine(id).kill());
+        cluster.lostWrites = true;
+        cluster.scheduler.runFor(Duration.ofSeconds(30));
+        cluster.demand("a checkpoint", host(leader).replica().checkpoint()::isDone);
+        cluster.machine(leader).kill();
+        cluster.start(leader);
+        cluster.scheduler.runFor(Duration.ofSeconds(10));
+        cluster.order(leader, 0, followers);
+        cluster.scheduler.runFor(Duration.ofSeconds(20));
+        assertThat(answersOf(List.of(start(bobPays("again", 400))))).as("the payments from an empty account")
+                .noneMatch(Outcome.Applied.class::isInstance);
+    }
+
     @Test
     void anUnconfirmedWriteIsAnsweredOnceTheRowsAreFoundSound() {
         copyFromTheLeader(followers.getFirst());
