@@ -88,7 +88,7 @@ final class UntriedRowsTest extends DivergenceScript {
         cluster.machine(leader).kill();
         cluster.start(leader);
         cluster.scheduler.runFor(Duration.ofSeconds(10));
-        cluster.order(leader, 0, followers);
+        cluster.requestForce(leader, 0, followers);
         cluster.scheduler.runFor(Duration.ofSeconds(20));
         assertThat(answersOf(List.of(start(bobPays("again", 400))))).as("the payments from an empty account")
                 .noneMatch(Outcome.Applied.class::isInstance);

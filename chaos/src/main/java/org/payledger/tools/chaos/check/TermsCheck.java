@@ -49,7 +49,7 @@ final class TermsCheck {
     private final Findings findings;
     private final Map<String, List<Update>> updates = new HashMap<>();
     /** A partition's sales by day, after each step of an account that has had terms. */
-    private final Map<Step, Map<Long, Long>> sales = new IdentityHashMap<>();
+    private final IdentityHashMap<Step, Map<Long, Long>> sales = new IdentityHashMap<>();
 
     TermsCheck(Journal journal, Books books, Payments payments, Outcomes outcomes, Findings findings) {
         this.books = books;

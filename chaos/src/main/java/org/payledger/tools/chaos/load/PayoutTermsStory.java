@@ -23,7 +23,6 @@ import org.payledger.tools.chaos.history.Operation.PlaceHold;
 import org.payledger.tools.chaos.history.Operation.ReadPayable;
 import org.payledger.tools.chaos.history.Operation.Refund;
 import org.payledger.tools.chaos.history.Operation.Reverse;
-import org.payledger.tools.chaos.history.Operation.SetStatus;
 import org.payledger.tools.chaos.history.Operation.SetTerms;
 import org.payledger.tools.chaos.history.Operation.Transfer;
 import org.payledger.tools.chaos.history.Reply;
