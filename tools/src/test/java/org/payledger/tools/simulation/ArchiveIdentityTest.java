@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -80,6 +81,10 @@ final class ArchiveIdentityTest {
         archive.bucket.failing.clear();
         archive.depositAndShip();
         long after = archive.depositAndShip();
+        // The bucket has the checkpoint before the leader has heard so.
+        archive.cluster.demand("the leader's report of its upload", () -> archive.cluster.running().stream()
+                .map(node -> node.report().archive()).filter(Objects::nonNull)
+                .flatMap(report -> report.shards().stream()).anyMatch(shard -> shard.untilMicros() >= after));
         assertThat(archive.status().status().gaps()).hasSize(1);
         assertThatThrownBy(() -> archive.balanceAt(during)).hasMessageContaining("cannot be restored");
         assertThat(archive.balanceAt(after)).isEqualTo(4);

@@ -29,11 +29,11 @@ import org.payledger.ledger.store.Table;
  * {@code -Dfuzz.seeds=N} runs the first N seeds.
  */
 final class SoleFuzzTest {
-    private enum Fault {
+    enum Fault {
         MISSING_ACCOUNT, FORGOTTEN_REVERSAL, STALE_BALANCE
     }
 
-    private enum Way {
+    enum Way {
         BOTH_COPY, THIRD_DIES, FORCED, LEADER_OF_COPIES_DIES
     }
 
