@@ -71,7 +71,7 @@ abstract class ConsoleScript {
     }
 
     void showDates(LocalDate from, LocalDate to) {
-        WebElement form = await("//form[@class='range']");
+        WebElement form = await("//form[@class='range'][.//input[@name='from']]");
         browser.executeScript("arguments[0].from.value = arguments[1]; arguments[0].to.value = arguments[2]", form,
                 from.toString(), to.toString());
         await("//button[.='Show']").click();
