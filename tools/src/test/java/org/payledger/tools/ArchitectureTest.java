@@ -28,7 +28,8 @@ final class ArchitectureTest {
     @CsvSource(delimiter = '|', textBlock = """
             # A payment's path is one-way: http, api, the ledger's gateway, routing, host.
             server.fairness      | ledger.model..
-            server.http          | server.fairness ledger.gateway.. runtime
+            server.http          | server.http.bytes server.fairness ledger.gateway.. runtime
+            server.http.bytes    | server.http.bytes
             server.auth          | server.http server.registers ledger.gateway.. ledger.model.. codec storage.files runtime
             server.registers     | ledger.gateway.. ledger.model..
             server.api           | server.fairness server.http server.auth ledger.gateway.. ledger.model.. net

@@ -18,6 +18,7 @@ import java.util.Date;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.payledger.server.http.bytes.Output;
 
 /**
  * Writes the answers of one event loop, as HTTP responses or as the lines of a stream. It holds one answer at a time,

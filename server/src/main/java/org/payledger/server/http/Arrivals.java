@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
+import org.payledger.server.http.bytes.Unparsed;
 
 /**
  * What a connection has received behind a request that waits, and since when. A request's wait counts from its arrival, or

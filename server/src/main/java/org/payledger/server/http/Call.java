@@ -8,6 +8,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.Checks;
+import org.payledger.server.http.bytes.Words;
 
 /** One line of a stream: a request in JSON, with an id that its answer repeats. */
 final class Call implements Head {

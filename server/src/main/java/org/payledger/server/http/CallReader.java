@@ -3,6 +3,7 @@ package org.payledger.server.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.util.Objects;
+import org.payledger.server.http.bytes.Unparsed;
 
 /** Cuts the body of a stream into lines, each of which is a {@link Call}. It holds one piece of the body at a time. */
 final class CallReader extends Unparsed implements RequestReader.Sink {

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.payledger.server.http.JsonText.Kind;
+import org.payledger.server.http.bytes.Words;
 
 /**
  * A JSON object from a request, read strictly: each accessor throws a {@link Problem} that names its field. Only the

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.payledger.server.http.bytes.Output;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

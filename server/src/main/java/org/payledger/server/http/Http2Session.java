@@ -22,6 +22,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.payledger.server.http.bytes.Output;
 
 /**
  * A socket that speaks HTTP/2. Each of its requests gets a {@link Connection} of its own, over an {@link Http2Request}, so it

@@ -8,6 +8,7 @@ import io.netty.buffer.Unpooled;
 import java.util.Arrays;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
+import org.payledger.server.http.bytes.Words;
 
 /**
  * A JSON object whose syntax has been checked against RFC 8259, and where each of its names and values lies. Those are

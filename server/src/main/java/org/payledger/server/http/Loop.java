@@ -12,6 +12,7 @@ import java.util.Queue;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.server.fairness.Shares;
 import org.payledger.server.fairness.Usage;
+import org.payledger.server.http.bytes.Output;
 import org.slf4j.LoggerFactory;
 
 /**

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import org.payledger.server.http.bytes.Words;
 
 /**
  * The head of an HTTP/1.1 request, read where it lies. It takes only what RFC 9112 lets a sender write, with no folded

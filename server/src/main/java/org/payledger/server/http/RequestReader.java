@@ -2,6 +2,8 @@ package org.payledger.server.http;
 
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
+import org.payledger.server.http.bytes.Unparsed;
+import org.payledger.server.http.bytes.Words;
 
 /**
  * Cuts a connection's bytes into heads and the pieces of their bodies, one at a time and only when asked, so the rest

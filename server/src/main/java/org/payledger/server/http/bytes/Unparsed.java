@@ -1,4 +1,4 @@
-package org.payledger.server.http;
+package org.payledger.server.http.bytes;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -8,18 +8,18 @@ import java.util.Arrays;
  * Bytes that have arrived and are yet to be parsed. What is parsed is read where it lies, so nothing here is ever
  * overwritten: bytes are appended, or go to a new array. With none left, it holds no memory.
  */
-abstract class Unparsed {
+public abstract class Unparsed {
     private static final byte[] EMPTY = {};
 
-    byte[] bytes = EMPTY;
+    protected byte[] bytes = EMPTY;
     /** Where the unparsed bytes start, how far they are known to have no line feed, and where they end. */
-    int start;
-    int searched;
-    int end;
+    protected int start;
+    protected int searched;
+    protected int end;
     /** How far the array may be filled. */
     private int limit;
 
-    final void add(ByteBuffer more) {
+    public final void add(ByteBuffer more) {
         int length = more.remaining();
         reserve(length);
         more.get(bytes, end, length);
@@ -27,7 +27,7 @@ abstract class Unparsed {
     }
 
     /** Bytes that have nothing to follow stay in the array that they are in. */
-    final void add(byte[] more, int from, int length) {
+    public final void add(byte[] more, int from, int length) {
         if (start == end) {
             bytes = more;
             start = searched = from;
@@ -39,34 +39,34 @@ abstract class Unparsed {
         end += length;
     }
 
-    final int unparsedBytes() {
+    public final int unparsedBytes() {
         return end - start;
     }
 
-    final int heldBytes() {
+    public final int heldBytes() {
         return bytes.length;
     }
 
-    final boolean startsWith(byte[] prefix) {
+    public final boolean startsWith(byte[] prefix) {
         return Arrays.equals(bytes, start, Math.min(end, start + prefix.length), prefix, 0, prefix.length);
     }
 
-    final void appendTo(StringBuilder text) {
+    public final void appendTo(StringBuilder text) {
         text.append(new String(bytes, start, end - start, StandardCharsets.ISO_8859_1));
     }
 
     /** Moves {@link #searched} to the next line feed, and returns whether there is one. */
-    final boolean findLineFeed() {
+    public final boolean findLineFeed() {
         searched = Words.lineFeed(bytes, searched, end);
         return searched < end;
     }
 
-    final void skipTo(int index) {
+    public final void skipTo(int index) {
         start = searched = index;
         if (start == end) discard();
     }
 
-    final void discard() {
+    public final void discard() {
         bytes = EMPTY;
         start = searched = end = limit = 0;
     }

@@ -1,11 +1,11 @@
-package org.payledger.server.http;
+package org.payledger.server.http.bytes;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.util.AsciiString;
 import java.util.Arrays;
 
 /** A growing array of text, which is used again and again, and so stays in the processor's cache. */
-final class Output {
+public final class Output {
     private static final int FIRST_BYTES = 1 << 10;
     private static final int KEPT_BYTES = 1 << 20;
     private static final int LONGEST_NUMBER = 20;
@@ -14,46 +14,46 @@ final class Output {
     private byte[] bytes = new byte[FIRST_BYTES];
     private int size;
 
-    Output clear() {
+    public Output clear() {
         if (bytes.length > KEPT_BYTES) bytes = new byte[FIRST_BYTES];
         size = 0;
         return this;
     }
 
-    int size() {
+    public int size() {
         return size;
     }
 
-    byte[] toArray() {
+    public byte[] toArray() {
         return Arrays.copyOf(bytes, size);
     }
 
     /** The array that holds the text, until more is put. */
-    byte[] array() {
+    public byte[] array() {
         return bytes;
     }
 
-    Output put(char ascii) {
+    public Output put(char ascii) {
         reserve(1);
         bytes[size++] = (byte) ascii;
         return this;
     }
 
-    Output put(byte[] text) {
+    public Output put(byte[] text) {
         reserve(text.length);
         System.arraycopy(text, 0, bytes, size, text.length);
         size += text.length;
         return this;
     }
 
-    Output put(AsciiString text) {
+    public Output put(AsciiString text) {
         reserve(text.length());
         text.copy(0, bytes, size, text.length());
         size += text.length();
         return this;
     }
 
-    Output put(ByteBuf text) {
+    public Output put(ByteBuf text) {
         reserve(text.readableBytes());
         text.getBytes(text.readerIndex(), bytes, size, text.readableBytes());
         size += text.readableBytes();
@@ -61,7 +61,7 @@ final class Output {
     }
 
     /** Puts the first bytes of at least two {@linkplain Words#of words}, which is quicker than a short copy. */
-    void put(long[] words, int length) {
+    public void put(long[] words, int length) {
         reserve(Long.BYTES * words.length);
         Words.put(bytes, size, words[0]);
         Words.put(bytes, size + Long.BYTES, words[1]);
@@ -73,7 +73,7 @@ final class Output {
 
     /** Each character becomes one byte. */
     @SuppressWarnings("deprecation") // No other method copies a string's bytes into an array that exists.
-    Output putLatin1(String text) {
+    public Output putLatin1(String text) {
         reserve(text.length());
         text.getBytes(0, text.length(), bytes, size);
         size += text.length();
@@ -81,7 +81,7 @@ final class Output {
     }
 
     /** Puts text in double quotes, and returns true, if it is ASCII that JSON would not escape. */
-    boolean putIfPlain(String text) {
+    public boolean putIfPlain(String text) {
         int length = text.length();
         reserve(length + 2);
         byte[] out = bytes;
@@ -97,7 +97,7 @@ final class Output {
         return true;
     }
 
-    Output putDecimal(long number) {
+    public Output putDecimal(long number) {
         reserve(LONGEST_NUMBER);
         if (number < 0) bytes[size++] = '-';
         if (number <= -EIGHT_DIGITS || number >= EIGHT_DIGITS) return putLong(number);

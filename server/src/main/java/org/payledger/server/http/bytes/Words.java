@@ -1,4 +1,4 @@
-package org.payledger.server.http;
+package org.payledger.server.http.bytes;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -10,7 +10,7 @@ import java.util.Arrays;
  * Searches text eight bytes at a time. A test of a word gives its <b>hits</b>: the top bit of the first byte that
  * passes is set, and none before it. Later bits mean nothing.
  */
-final class Words {
+public final class Words {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long ONES = 0x0101_0101_0101_0101L;
     private static final long TOPS = 0x8080_8080_8080_8080L;
@@ -19,7 +19,7 @@ final class Words {
     private Words() {}
 
     /** The word at an index, with zeros for what lies beyond the array. */
-    static long at(byte[] bytes, int index) {
+    public static long at(byte[] bytes, int index) {
         return index <= bytes.length - Long.BYTES ? (long) LONGS.get(bytes, index) : atEnd(bytes, index);
     }
 
@@ -32,36 +32,36 @@ final class Words {
     }
 
     /** A text of ASCII as words, the last filled up with zeros. */
-    static long[] of(String ascii) {
+    public static long[] of(String ascii) {
         byte[] bytes = ascii.getBytes(StandardCharsets.US_ASCII);
         long[] words = new long[Math.ceilDiv(bytes.length, Long.BYTES)];
         Arrays.setAll(words, i -> at(bytes, i * Long.BYTES));
         return words;
     }
 
-    static void put(byte[] bytes, int index, long word) {
+    public static void put(byte[] bytes, int index, long word) {
         LONGS.set(bytes, index, word);
     }
 
-    static long below(long word, char limit) {
+    public static long below(long word, char limit) {
         return (word - ONES * limit) & ~word & TOPS;
     }
 
-    static long equalTo(long word, char wanted) {
+    public static long equalTo(long word, char wanted) {
         return below(word ^ (ONES * wanted), (char) 1);
     }
 
-    static long beyondAscii(long word) {
+    public static long beyondAscii(long word) {
         return word & TOPS;
     }
 
     /** Where in its word the first hit is, or 8 if there is none. */
-    static int first(long hits) {
+    public static int first(long hits) {
         return Long.numberOfTrailingZeros(hits) >>> 3;
     }
 
     /** The index of the first control character other than a tab. There must be one. */
-    static int control(byte[] bytes, int from) {
+    public static int control(byte[] bytes, int from) {
         for (int at = from;;) {
             long word = at(bytes, at);
             long hits = below(word, ' ') | equalTo(word, DELETE);
@@ -71,7 +71,7 @@ final class Words {
     }
 
     /** Whether some bytes are the same as a secret's. The time taken does not tell where they differ. */
-    static boolean isSame(byte[] bytes, int from, int length, byte[] secret) {
+    public static boolean isSame(byte[] bytes, int from, int length, byte[] secret) {
         if (length != secret.length) return false;
         long difference = 0;
         int at = 0;
@@ -85,7 +85,7 @@ final class Words {
     }
 
     /** The index of the first line feed, or else {@code to}. */
-    static int lineFeed(byte[] bytes, int from, int to) {
+    public static int lineFeed(byte[] bytes, int from, int to) {
         for (int at = from; at < to; at += Long.BYTES) {
             long hits = equalTo(at(bytes, at), '\n');
             if (hits != 0) return Math.min(to, at + first(hits));
