@@ -220,6 +220,7 @@ final class Importer implements AutoCloseable {
 
     /** Returns whether another import has finished, in which case the old system must not reopen. */
     private boolean answerIfOvertaken(Request request) throws IOException {
+        // NewCluster.hasFinished would end the import while the archive is not mounted, which a rehearsal does not need.
         if (cluster.imported().finished().isEmpty()) return false;
         work.answer(new Answer(request.id(), Outcome.TOO_LATE, "another import into this cluster has finished"));
         return true;

@@ -115,8 +115,8 @@ final class ShardReconciler {
         int nearest = able.stream().mapToInt(map::rankOf).min().orElse(0);
         var near = able.stream().filter(other -> map.rankOf(other) == nearest).toList();
         // A gateway node is as busy as a leader already.
-        var free = near.stream().filter(other -> map.gateways().stream().noneMatch(own -> own.contains(other)))
-                .toList();
+        var gateways = map.gateways();
+        var free = near.stream().filter(other -> gateways.stream().noneMatch(own -> own.contains(other))).toList();
         var heirs = free.isEmpty() ? near : free;
         return heirs.isEmpty()
                 ? DONE

@@ -233,10 +233,11 @@ public final class Server implements AutoCloseable {
                 ConsensusOptions.DEACTIVATE_AFTER,
                 tuning.checkpointLogBytes(), LogRoom.on(directory.data()), /* thrifty= */ true, ThisMachine.bootId(),
                 ThisMachine.startedAtNanos());
+        var machine = new ThisMachine();
         return new Node.Environment(loops.loops(), network, directory, maps, chart, consensus,
                 Storage.create(tuning.storeMemoryBytes(), tuning.indexMemoryBytes(), new SecureRandom(), remoteFiles),
                 tuning.rebuildAfter(), registry,
-                ThisMachine.compilingMillis(), ThisMachine.probeNanos(), ThisMachine.core(),
+                ThisMachine.compilingMillis(), machine.probeNanos(), machine.core(),
                 new OldCharges(loops.loops().first()), Archiving.DEFAULT);
     }
 

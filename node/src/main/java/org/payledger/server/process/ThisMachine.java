@@ -15,7 +15,7 @@ final class ThisMachine {
     private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
     private static final Path STAT = Path.of("/proc/stat");
 
-    private ThisMachine() {}
+    private final Steal steal = new Steal(STAT, System::nanoTime);
 
     /** Where the kernel does not name its boot, the start of the first process does. */
     static String bootId() throws IOException {
@@ -30,17 +30,15 @@ final class ThisMachine {
         return compiler == null ? () -> 0 : compiler::getTotalCompilationTime;
     }
 
-    /** For one thread. */
-    static HindranceMeter.Core core() {
+    /** Only one thread may use this and {@link #probeNanos}. */
+    HindranceMeter.Core core() {
         var demand = new ThreadDemand();
-        var steal = new Steal(STAT, System::nanoTime);
         return new HindranceMeter.Core(ownCpuNanos(), () -> demand.nanos() + steal.nanos());
     }
 
-    /** Times a fixed piece of work. That is too short to be interrupted often, so the host's usual share is added. For one thread. */
-    static LongSupplier probeNanos() {
+    /** Times a fixed piece of work. That is too short to be interrupted often, so the host's usual share is added. */
+    LongSupplier probeNanos() {
         var probe = new SpeedProbe();
-        var steal = new Steal(STAT, System::nanoTime);
         return () -> (long) (probe.getAsLong() * steal.slowdown());
     }
 
