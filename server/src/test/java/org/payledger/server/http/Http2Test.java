@@ -7,8 +7,10 @@ import io.netty.handler.codec.http2.Http2Error;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -25,7 +27,10 @@ import org.payledger.server.http.Http2Wire.Sent;
 class Http2Test extends ServerFixture {
     private static final Duration SHORT = Duration.ofSeconds(2);
     private static final Duration LONG = Duration.ofMinutes(5);
+    /** Stalled connections are looked for ten times within it. */
+    private static final Duration HEAD = Limits.DEFAULT.headTimeout();
     private static final int IDLE_BYTES = 100 << 10;
+    private static final int SMALL_MEMORY_BYTES = 16 << 20;
 
     private final List<Http2Wire> opened = new ArrayList<>();
 
@@ -114,17 +119,32 @@ class Http2Test extends ServerFixture {
         assertThat(slow.answer().body()).isEqualTo("slow");
     }
 
+    /** A server that is short of time refuses part of such a burst, and that part is sent again. */
     @Test
     void eachOfManyInterleavedRequestsGetsItsOwnAnswer() throws IOException {
-        Http2Wire wire = open();
-        List<Sent> all = IntStream.range(0, Limits.HTTP2_REQUESTS)
-                .mapToObj(i -> wire.begin("POST", "/echo", false).write("first " + i, false)).toList();
-        for (int i = all.size() - 1; i >= 0; i--)
-            all.get(i).write(" second " + i, true);
-
-        for (int i = 0; i < all.size(); i++)
-            assertThat(all.get(i).answer().body()).isEqualTo("first " + i + " second " + i);
+        Http2Wire wire = open(start(limits(100, Limits.DEFAULT.memoryBytes(), LONG)));
+        List<Integer> left = IntStream.range(0, Limits.HTTP2_REQUESTS).boxed().toList();
+        while (!left.isEmpty())
+            left = refusedOfInterleaved(wire, left);
         await(() -> inFlightBytes() < IDLE_BYTES);
+    }
+
+    private static List<Integer> refusedOfInterleaved(Http2Wire wire, List<Integer> numbers) {
+        SequencedMap<Integer, Sent> all = new LinkedHashMap<>();
+        numbers.forEach(i -> all.put(i, wire.begin("POST", "/echo", false).write("first " + i, false)));
+        all.reversed().forEach((i, request) -> request.write(" second " + i, true));
+
+        List<Integer> refused = new ArrayList<>();
+        all.forEach((i, request) -> {
+            Wire.Answer answer = request.answer();
+            if (answer.status() == 429) {
+                assertThat(answer.body()).contains("this node has too many requests");
+                refused.add(i);
+            } else {
+                assertThat(answer.body()).isEqualTo("first " + i + " second " + i);
+            }
+        });
+        return refused;
     }
 
     @Test
@@ -173,8 +193,13 @@ class Http2Test extends ServerFixture {
     @Test
     void aCallerMayGiveUpAThousandRequestsAtOnce() throws Exception {
         Http2Wire wire = open();
-        List<Sent> all = IntStream.range(0, 1000).mapToObj(_ -> wire.send("POST", "/slow", "{}", ADMIN)).toList();
-        await(() -> requests.size() == all.size());
+        List<Sent> all = new ArrayList<>();
+        while (all.size() < 1000) {
+            // They start a few at a time, since a server that is short of time refuses a long line.
+            for (int i = 0; i < 20; i++)
+                all.add(wire.send("POST", "/slow", "{}", ADMIN));
+            await(() -> requests.size() == all.size());
+        }
         all.forEach(Sent::cancel);
 
         assertThat(wire.send("POST", "/echo", "still open").answer().body()).isEqualTo("still open");
@@ -215,7 +240,7 @@ class Http2Test extends ServerFixture {
 
     @Test
     void anUnreadAnswerHoldsUpNoOtherAndIsResetInTime() throws IOException {
-        Http2Wire wire = open(start(limits(100, 64 << 20, SHORT)));
+        Http2Wire wire = open(start(new Limits(100, 64 << 20, 2 << 20, HEAD, SHORT, LONG)));
         Sent unread = wire.send("GET", "/file", "");
         unread.isRead = false;
 
@@ -224,24 +249,47 @@ class Http2Test extends ServerFixture {
         await(() -> inFlightBytes() < IDLE_BYTES);
     }
 
+    /** They go in one write, since a server whose socket is full reads no further. */
     @Test
     void unreadAnswersStayWithinTheMemory() throws Exception {
-        int memoryBytes = 16 << 20;
-        HttpServer server = start(limits(100, memoryBytes, LONG));
+        HttpServer server = start(limits(100, SMALL_MEMORY_BYTES, LONG));
         Http2Wire greedy = open(server);
-        for (int i = 0; i < 200; i++)
-            greedy.send("GET", "/file", "");
-        await(() -> filesServed.get() == 200 || connections() == 0);
+        assertThat(greedy.send("POST", "/echo", "open").answer().body()).isEqualTo("open");
+        greedy.inOneWrite(() -> IntStream.range(0, 200).forEach(_ -> greedy.send("GET", "/file", "")));
+        await(() -> filesServed.get() > 2 * (SMALL_MEMORY_BYTES >> 20) || connections() == 0);
 
-        assertThat(loops.submit(this::inFlightBytes).get()).isLessThanOrEqualTo(memoryBytes);
+        checkMemoryBeside(greedy, server);
+    }
+
+    @Test
+    void answersThatGetNoWindowStayWithinTheMemory() throws Exception {
+        HttpServer server = start(limits(100, SMALL_MEMORY_BYTES, LONG));
+        Http2Wire greedy = open(server);
+        for (int i = 0; i < 200; i++) {
+            Sent request = greedy.send("GET", "/file", "");
+            request.isRead = false;
+            // The whole connection may have to give way.
+            if (!greedy.readUntilOrToEnd(() -> !request.headers.isEmpty() || request.reset != null)) {
+                greedy = open(server);
+            }
+            assertThat(loops.submit(this::inFlightBytes).get()).isLessThanOrEqualTo(SMALL_MEMORY_BYTES);
+        }
+
+        assertThat(filesServed).hasValueGreaterThan(2 * (SMALL_MEMORY_BYTES >> 20));
+        checkMemoryBeside(greedy, server);
+    }
+
+    private void checkMemoryBeside(Http2Wire greedy, HttpServer server) throws Exception {
+        assertThat(loops.submit(this::inFlightBytes).get()).isLessThanOrEqualTo(SMALL_MEMORY_BYTES);
         assertThat(open(server).send("POST", "/echo", "served").answer().body()).isEqualTo("served");
+        assertThat(loops.submit(this::inFlightBytes).get()).isLessThanOrEqualTo(SMALL_MEMORY_BYTES);
         greedy.close();
         await(() -> inFlightBytes() < IDLE_BYTES);
     }
 
     @Test
     void anIdleConnectionIsToldToLeave() throws IOException {
-        Http2Wire wire = open(start(limits(100, 64 << 20, SHORT)));
+        Http2Wire wire = open(start(new Limits(100, 64 << 20, 2 << 20, HEAD, LONG, SHORT)));
         assertThat(wire.send("POST", "/echo", "once").answer().status()).isEqualTo(200);
 
         wire.readToEnd();

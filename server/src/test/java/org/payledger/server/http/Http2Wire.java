@@ -73,6 +73,7 @@ final class Http2Wire implements AutoCloseable {
     /** Whether each byte is sent by itself. */
     boolean trickles;
     boolean namesAuthority = true;
+    private boolean corked;
 
     Http2Wire(InetSocketAddress address) throws IOException {
         socket = new Socket(address.getAddress(), address.getPort());
@@ -101,14 +102,26 @@ final class Http2Wire implements AutoCloseable {
     }
 
     void readUntil(BooleanSupplier condition) {
+        if (!readUntilOrToEnd(condition)) throw new AssertionError("the server closed the connection");
+    }
+
+    /** Returns whether the condition came to hold before the server closed the connection. */
+    boolean readUntilOrToEnd(BooleanSupplier condition) {
         while (!condition.getAsBoolean()) {
-            if (!read()) throw new AssertionError("the server closed the connection");
+            if (!read()) return false;
         }
+        return true;
     }
 
     void readToEnd() {
-        for (boolean open = true; open;)
-            open = read();
+        readUntilOrToEnd(() -> false);
+    }
+
+    void inOneWrite(Runnable sending) {
+        corked = true;
+        sending.run();
+        corked = false;
+        flush();
     }
 
     void write(byte[] bytes) throws IOException {
@@ -132,6 +145,7 @@ final class Http2Wire implements AutoCloseable {
     }
 
     private void flush() {
+        if (corked) return;
         for (ByteBuf frames; (frames = codec.takeFrames()) != null; frames.release()) {
             try {
                 write(ByteBufUtil.getBytes(frames));

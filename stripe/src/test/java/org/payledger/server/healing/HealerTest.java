@@ -241,10 +241,12 @@ class HealerTest {
         refund(9_800, false, 1);
         var registry = new SimpleMeterRegistry();
         try (var _ = healer(registry, true); var _ = healer(new SimpleMeterRegistry(), false)) {
-            await(() -> refunded() == 1);
+            await(() -> refunded() == 1 && position("quick") == 9_990);
             now.set(10_001);
             await(() -> windowStarts.contains(9_990L)
                     && windowStarts.stream().filter(start -> start == 9_900).count() > 1);
+            // An answer that crossed the leap would set a pass's time back, until a next second that never comes here.
+            await(() -> position("quick") == 9_991);
             refund(10_000, false, 2);
             refusals.set(Integer.MAX_VALUE);
             now.set(10_500);
