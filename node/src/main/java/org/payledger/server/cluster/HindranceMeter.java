@@ -40,6 +40,9 @@ public final class HindranceMeter {
     /** Stalls that are over prolong the harm while they fade, which takes over 2 s, and each node counts its own seconds. */
     private static final int OUTLASTING_SECONDS = 5;
     private static final double FADING_NANOS = (double) SECONDS.toNanos(1);
+    /** For tests that stall one node, on a machine whose own load would make all of them look stalled. */
+    private static final long IGNORED_NANOS = MILLISECONDS
+            .toNanos(Long.getLong("payledger.ignoreStallsUnderMillis", 0));
 
     /** The share of the wanted time that was withheld, in samples that fade. */
     private static final class Share {
@@ -128,7 +131,7 @@ public final class HindranceMeter {
             shortWaitsLeft = late - Math.max(wanted, used) >= SHORTEST_STOP_NANOS
                     ? SHORT_WAITS
                     : Math.max(0, shortWaitsLeft - 1);
-            add(elapsed, Math.min(elapsed, Math.max(wanted, late)), used);
+            add(elapsed, elapsed < IGNORED_NANOS ? used : Math.min(elapsed, Math.max(wanted, late)), used);
             judge();
             sample();
         });

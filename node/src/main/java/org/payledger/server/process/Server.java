@@ -76,6 +76,8 @@ import org.slf4j.LoggerFactory;
 public final class Server implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Server.class);
     private static final long FIND_LEADER_MILLIS = 1_000;
+    /** A new disk counts for no majority until it is filled, so it must not be reported ready for want of a quick answer. */
+    private static final long NEW_DISK_FIND_LEADER_MILLIS = 10_000;
     private static final long CATCH_UP_MILLIS = 20_000;
     private static final long HAND_OVER_MILLIS = 1_500;
     private static final long CLOSE_MILLIS = 30_000;
@@ -163,7 +165,7 @@ public final class Server implements AutoCloseable {
         processors = keep(new Processors(config,
                 new Healer.Host(node.background(), node::leadsFirstShard, clusterTime, registry), routes));
         node.join(census);
-        awaitCatchingUp();
+        awaitCatchingUp(isNew ? NEW_DISK_FIND_LEADER_MILLIS : FIND_LEADER_MILLIS);
         if (unsupported().isDone()) throw new IOException(unsupported().join());
         // A lone node is for development, where a quick start matters more.
         warmUp.run(Neighbourhood.worthWarmingUp(isNew && maps.current().members().size() > 1,
@@ -291,7 +293,7 @@ public final class Server implements AutoCloseable {
      * another node. A replica that finds no leader is not waited for once it has replayed its own log, since the other
      * shards may be serving. A new copy is also compared first, since whoever sees a healthy node may stop another.
      */
-    private void awaitCatchingUp() {
+    private void awaitCatchingUp(long findLeaderMillis) {
         long start = System.nanoTime();
         long workedNanos = start;
         for (long appliedBefore = 0;; LockSupport.parkNanos(MILLISECONDS.toNanos(20))) {
@@ -305,7 +307,7 @@ public final class Server implements AutoCloseable {
                 workedNanos = now;
             }
             appliedBefore = applied;
-            if (behind.isEmpty() || NANOSECONDS.toMillis(now - workedNanos) > FIND_LEADER_MILLIS
+            if (behind.isEmpty() || NANOSECONDS.toMillis(now - workedNanos) > findLeaderMillis
                     || NANOSECONDS.toMillis(now - start) > CATCH_UP_MILLIS || unsupported().isDone()) {
                 return;
             }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -25,7 +26,9 @@ class ManyShardsTest {
     private static final Map<String, String> METADATA = IntStream.range(0, 4).boxed()
             .collect(Collectors.toMap(field -> "f" + field, _ -> "x".repeat(500)));
 
+    /** Every batch waits for all shards' logs, so the whole takes as long as the disk does. Each batch has its own limit. */
     @Test
+    @Timeout(1200)
     void aNodeWithASmallHeapOutlastsWritesToEveryShard(@TempDir Path dir) throws Exception {
         try (var cluster = smallNode(dir, SHARDS)) {
             cluster.nodes().startAll();
@@ -77,11 +80,13 @@ class ManyShardsTest {
 
     /** Sends a batch until every item has succeeded, since a small node may ask for some again. */
     private static void send(LedgerClient client, List<?> items) {
+        long begun = System.nanoTime();
         List<Integer> statuses;
         do {
             statuses = client.post("/v1/batch", Map.of("requests", items), "results").path("results").valueStream()
                     .map(result -> result.path("status").asInt()).toList();
             assertThat(statuses).isSubsetOf(201, 429, 503);
+            assertThat(Duration.ofNanos(System.nanoTime() - begun)).isLessThan(Duration.ofMinutes(1));
         } while (statuses.stream().anyMatch(status -> status != 201));
     }
 }

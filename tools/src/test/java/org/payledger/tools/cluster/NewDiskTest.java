@@ -1,5 +1,7 @@
 package org.payledger.tools.cluster;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -45,6 +47,23 @@ class NewDiskTest {
 
             cluster.nodes().kill((leader + 2) % 3);
             shoppers.verify(ledger);
+        }
+    }
+
+    @Test
+    void aNodeWithANewDiskDoesNotListenJustBecauseItsPeersAreSlowToAnswer(@TempDir Path dir) throws Exception {
+        try (var cluster = TestCluster.start(dir, 3, 1)) {
+            empty(cluster, 0);
+            cluster.signal(1, "STOP");
+            cluster.signal(2, "STOP");
+            cluster.nodes().start(0);
+            cluster.awaitLogged(0, "its disk is empty", 1);
+            Thread.sleep(4_000);
+            assertThat(cluster.timesLogged(0, "listens on")).isOne();
+
+            cluster.signal(1, "CONT");
+            cluster.signal(2, "CONT");
+            cluster.awaitLogged(0, "listens on", 2);
         }
     }
 

@@ -52,6 +52,12 @@ public record TestCluster(LocalCluster nodes) implements AutoCloseable {
         return start(dir, "-Dpayledger.ignoreTimeDaemon=true\n");
     }
 
+    /** Writes and starts a cluster whose nodes notice a stall only if it lasts half a second, as this machine's seldom do. */
+    static TestCluster startAsIfQuiet(Path dir, int nodes, int shards) throws IOException, InterruptedException {
+        LocalCluster.found(dir, nodes, LedgerOptions.withShards(shards), 0, false);
+        return start(dir, "-Dpayledger.ignoreStallsUnderMillis=500\n");
+    }
+
     /** Writes and starts a cluster whose nodes have the heap of a machine with 1 GB. */
     static TestCluster startSmall(Path dir, int nodes, int shards) throws IOException, InterruptedException {
         LocalCluster.found(dir, nodes, LedgerOptions.withShards(shards), 0, false);
@@ -136,8 +142,22 @@ public record TestCluster(LocalCluster nodes) implements AutoCloseable {
     /** Starts a node for the second time, and waits until it listens, though it may reach no shard. */
     void restartUntilItListens(int node) throws IOException, InterruptedException {
         nodes.start(node);
-        while (Files.readAllLines(nodes.log(node)).stream().filter(line -> line.contains("listens on")).count() < 2)
+        awaitLogged(node, "listens on", 2);
+    }
+
+    void awaitLogged(int node, String text, int times) throws IOException, InterruptedException {
+        while (timesLogged(node, text) < times)
             Thread.sleep(100);
+    }
+
+    long timesLogged(int node, String text) throws IOException {
+        return Files.readAllLines(nodes.log(node)).stream().filter(line -> line.contains(text)).count();
+    }
+
+    /** @param name such as STOP */
+    void signal(int node, String name) throws IOException, InterruptedException {
+        assertThat(new ProcessBuilder("sh", "-c", "kill -" + name + " " + nodes.process(node).pid()).start().waitFor())
+                .isZero();
     }
 
     /** Polls {@code /v1/status} until it passes a test. The caller's own timeout ends the wait. */
