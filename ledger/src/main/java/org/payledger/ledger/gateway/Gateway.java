@@ -119,7 +119,7 @@ public final class Gateway {
         spans = new SubAccountReads(calls);
         reads = new BalanceReads(port, calls, spans);
         Invitations invitations = new Invitations(calls, rules.idleMicros());
-        fetcher = new PrerequisiteFetcher(calls, spans, invitations);
+        fetcher = new PrerequisiteFetcher(calls, spans, invitations, this::clusterVersion);
         lostIds = new LostIds(calls, rules);
         notices = new Notices(calls, fetcher, lostIds, ids);
         keyed = new KeyedRequests(calls, fetcher, invitations, lostIds, notices);

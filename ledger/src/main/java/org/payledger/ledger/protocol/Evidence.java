@@ -53,10 +53,21 @@ public sealed interface Evidence {
     @Tag(6)
     record Exhausted(String account) implements Evidence {}
 
-    /** During this request, a gather took back every lost grant and reached every part. It comes with that gather's yields. */
+    /**
+     * During this request, a gather took back every lost grant and reached every part. It comes with that gather's yields.
+     *
+     * @param granted present if this holds only until the home grants more, which an abandoned attempt at a debit may make it do
+     */
     @Tag(10)
     @Since(6)
-    record Swept(String account) implements Evidence {}
+    record Swept(String account, @Since(8) @Nullable Granted granted) implements Evidence {
+        /** All that a home had given to its parts. Its shard and era together change whenever it moves. */
+        public record Granted(int home, int era, Exact total) {
+            public static Granted by(int home, Counters totals) {
+                return new Granted(home, totals.era(), totals.given());
+            }
+        }
+    }
 
     /** The home's word, at some instant during this request. */
     @Tag(11)

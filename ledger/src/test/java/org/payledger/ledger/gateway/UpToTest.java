@@ -168,7 +168,7 @@ final class UpToTest extends CardScript {
         move(shop, 2);
         String key = newKeyOn(3);
         Predicate<Object> swept = message -> message instanceof Command.Ask ask
-                && ask.evidence().contains(new Evidence.Swept(shop));
+                && ask.evidence().stream().anyMatch(Evidence.Swept.class::isInstance);
         List<HoldingPort> ports = Stream.generate(() -> new HoldingPort(world.newPort())).limit(3).toList();
         List<CompletableFuture<Runnable>> held = List.of(ports.get(0).hold(2, swept), ports.get(1).holdReply(2, swept),
                 ports.get(2).hold(2, swept));

@@ -35,8 +35,15 @@ final class Gathers {
     /** After this long, a first gather that has enough for one of its debits goes on without the parts that are silent. */
     private static final long PATIENCE_MILLIS = 250;
 
-    /** @param doubted what the parts' holds have set aside although the clocks say that they have expired */
-    record Gathered(List<Evidence> evidence, Exact doubted) {
+    /**
+     * @param doubted what the parts' holds have set aside although the clocks say that they have expired
+     * @param swept the account as it was found, if the gather was a sweep and left no rights behind
+     */
+    record Gathered(List<Evidence> evidence, Exact doubted, @Nullable SubAccountsView swept) {
+        Gathered(List<Evidence> evidence) {
+            this(evidence, Exact.ZERO, null);
+        }
+
         /** Whether a bound would refuse a debit that those holds, and some more, would pay. */
         boolean wouldRefuseInDoubt(long debit, @Nullable Exact more) {
             Exact inDoubt = more == null ? doubted : doubted.add(more);
@@ -95,7 +102,7 @@ final class Gathers {
         private CompletableFuture<Boolean> rested = completedFuture(true);
 
         void saw(SubAccountsView span, boolean repeated) {
-            Exact now = span.sums().spent().subtract(span.home().home().repaid());
+            Exact now = span.debited();
             if (!now.equals(spent)) futile = 0;
             else if (repeated) futile++;
             spent = now;
@@ -188,7 +195,7 @@ final class Gathers {
                 .thenCompose(home -> payables.sweep(home, round::countersFor, round.rank, round.since))
                 .thenApply(sweep -> {
                     series.saw(sweep.found(), round.repeated);
-                    return new Gathered(sweep.evidence(), Exact.ZERO);
+                    return new Gathered(sweep.evidence(), Exact.ZERO, round.sweeps ? sweep.found() : null);
                 });
     }
 
@@ -199,21 +206,20 @@ final class Gathers {
         Futures.all(round.home.activeLinks(), yields::ask).whenComplete(yields::end);
         return yields.whole.thenCompose(parts -> {
             List<Evidence> evidence = new ArrayList<>(yields.evidence);
-            if (parts.isEmpty()) return completedFuture(new Gathered(evidence, Exact.ZERO));
+            if (parts.isEmpty()) return completedFuture(new Gathered(evidence));
             SubAccountsView first = SubAccountsView.of(round.home, parts.get());
             series.saw(first, round.repeated);
             // What seemed enough before may have come from the very part that is asking.
             boolean enough = !round.repeated && yields.collected.compareTo(round.missing) >= 0;
             // A debit that takes turns needs the bound to get one.
             if ((enough && round.rank == null) || !round.forDebit)
-                return completedFuture(new Gathered(evidence, Exact.ZERO));
+                return completedFuture(new Gathered(evidence));
             // Parts that gave all that was asked may have more, which is needed if a rival spends this first.
-            if (round.sweeps && yields.collected.compareTo(round.missing) < 0)
-                evidence.add(new Evidence.Swept(round.home.id()));
+            boolean swept = round.sweeps && yields.collected.compareTo(round.missing) < 0;
             return spans.read(round.home.id()).thenApply(second -> {
                 evidence.add(new Evidence.Bound(round.home.id(), second.orElseThrow().spendableAtMost(first)));
                 return new Gathered(evidence, parts.get().stream().map(Reply.Part::doubted).filter(Objects::nonNull)
-                        .reduce(Exact.ZERO, Exact::add));
+                        .reduce(Exact.ZERO, Exact::add), swept ? first : null);
             });
         });
     }

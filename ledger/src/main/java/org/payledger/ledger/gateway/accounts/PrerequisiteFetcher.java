@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Exact;
@@ -41,8 +42,11 @@ public final class PrerequisiteFetcher {
     private final Calls calls;
     private final Gathers gathers;
     private final Invitations invitations;
+    private final IntSupplier clusterVersion;
 
-    public PrerequisiteFetcher(Calls calls, SubAccountReads spans, Invitations invitations) {
+    public PrerequisiteFetcher(Calls calls, SubAccountReads spans, Invitations invitations,
+            IntSupplier clusterVersion) {
+        this.clusterVersion = clusterVersion;
         this.calls = calls;
         this.invitations = invitations;
         gathers = new Gathers(calls, spans);
@@ -98,6 +102,7 @@ public final class PrerequisiteFetcher {
         private final BooleanSupplier wanted;
         private final Map<String, HomeView> gatheredFor = new HashMap<>();
         private final Set<String> gatheredTwice = new HashSet<>();
+        private final Map<String, Exact> debitedAtFirstSweep = new HashMap<>();
 
         Errand(long since, BooleanSupplier wanted) {
             this.since = since;
@@ -186,8 +191,23 @@ public final class PrerequisiteFetcher {
                             throw new Unavailable(
                                     need.account() + " has enough only if a hold has expired, and the time is in doubt",
                                     false);
-                        return Stream.concat(gathered.evidence().stream(), leaveToBorrow(need).stream()).toList();
+                        return Stream.of(gathered.evidence(), leaveToTakeLess(gathered.swept()), leaveToBorrow(need))
+                                .flatMap(List::stream).toList();
                     });
+        }
+
+        /**
+         * What the home grants after a sweep may go to an attempt at a debit that has had its answer, and then nobody spends it. So
+         * such a grant calls for another sweep. That ends once a rival has really spent something, or steady refunds would starve the debit.
+         */
+        private List<Evidence> leaveToTakeLess(@Nullable SubAccountsView swept) {
+            if (swept == null) return List.of();
+            HomeView home = swept.home();
+            boolean isAlone = debitedAtFirstSweep.computeIfAbsent(home.id(), _ -> swept.debited())
+                    .equals(swept.debited());
+            boolean isKnown = home.home().terms() != null || clusterVersion.getAsInt() >= Calls.VERSION_8;
+            return List.of(new Evidence.Swept(home.id(),
+                    isAlone && isKnown ? Evidence.Swept.Granted.by(home.shard(), home.counters()) : null));
         }
 
         /**

@@ -38,6 +38,11 @@ public record SubAccountsView(HomeView home, List<Visited> parts) {
         return sums;
     }
 
+    /** All that debits have taken, apart from the ledger's own repayments. It only grows. */
+    Exact debited() {
+        return sums().spent().subtract(home.home().repaid());
+    }
+
     /**
      * The most that the account could spend at the instant when this view's home was read. The home and the frozen parts
      * are known exactly then. Any other part had taken in no more than it shows now, and paid out no less than it did

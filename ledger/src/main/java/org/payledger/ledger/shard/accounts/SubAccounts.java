@@ -138,8 +138,7 @@ public final class SubAccounts {
         if (home.terms() != null && need.isVoluntary()) return grantPayable(ask, home, link);
         Exact spare = postings.turns.spare(home, need.rank());
         Exact missing = least.add(need.forced() ? Exact.ZERO : home.debt()).subtract(spare);
-        boolean takesLess = need.upTo() != null && ask.evidence().contains(new Evidence.Swept(home.id()))
-                && spare.signum() > 0 && !wasGrantedSinceSweep(ask, link);
+        boolean takesLess = spare.signum() > 0 && mayTakeLess(ask, home, link);
         if (missing.signum() > 0 && !takesLess) {
             postings.turns.await(need, wanted);
             return new Reply.Lacking(ownedSlots.shard,
@@ -157,9 +156,11 @@ public final class SubAccounts {
         Need need = ask.need();
         Exact wanted = Exact.valueOf(Objects.requireNonNullElse(need.upTo(), need.debit()));
         Exact payable = postings.withholding.payable(home, postings.turns.spare(home, need.rank()), ask.evidence());
-        Exact earned = postings.withholding.earnedWhenSwept(home, ask.shard(), ask.evidence());
-        boolean takesLess = need.upTo() != null && payable.signum() > 0 && !wasGrantedSinceSweep(ask, link);
-        if (earned == null || (payable.compareTo(wanted) < 0 && !takesLess)) {
+        Evidence.Sold.Part swept = postings.withholding.partWhenSwept(home, ask.shard(), ask.evidence());
+        boolean takesLess = payable.signum() > 0 && mayTakeLess(ask, home, link);
+        // What the asker gave after its report counts against its grant, and a debit with a limit would settle for the rest.
+        if (swept == null || (need.upTo() != null && !swept.counters().given().equals(link.counters().received()))
+                || (payable.compareTo(wanted) < 0 && !takesLess)) {
             postings.turns.await(need, wanted);
             return new Reply.Lacking(ownedSlots.shard,
                     List.of(postings.need(home, need.debit(), wanted, false, need.upTo(), null).ranked(need.rank())));
@@ -167,7 +168,11 @@ public final class SubAccounts {
         postings.turns.answered(need);
         Counters counters = link.counters().give(wanted.min(payable));
         book.setLink(home, link.with(counters));
-        return new Reply.Provided(new Evidence.Grant(home.id(), counters, earned));
+        return new Reply.Provided(new Evidence.Grant(home.id(), counters, swept.earned()));
+    }
+
+    private boolean mayTakeLess(Command.Ask ask, Account home, Link link) {
+        return ask.need().upTo() != null && postings.isSwept(home, ask.evidence()) && !wasGrantedSinceSweep(ask, link);
     }
 
     /** Another attempt at the same debit may then have got what the sweep brought, and have lost it to a third. */

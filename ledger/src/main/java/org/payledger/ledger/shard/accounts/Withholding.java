@@ -53,12 +53,11 @@ public final class Withholding {
         return left.subtract(reports.sales().plus(sales.within(home, window)).withheld(window.terms())).max(Exact.ZERO);
     }
 
-    /** What a part had earned when it gave up its rights for this request, or null if it has not. */
-    @Nullable
-    Exact earnedWhenSwept(Account home, int shard, List<Evidence> evidence) {
+    /** A part as it was when it gave up its rights for this request, or null if it has not. */
+    Evidence.Sold.@Nullable Part partWhenSwept(Account home, int shard, List<Evidence> evidence) {
         Evidence.Sold reports = reportsFor(home, evidence);
         if (reports == null) return null;
-        return reports.parts().stream().filter(part -> part.shard() == shard).map(Evidence.Sold.Part::earned).findAny()
+        return reports.parts().stream().filter(part -> part.shard() == shard).findAny()
                 .orElse(null);
     }
 
