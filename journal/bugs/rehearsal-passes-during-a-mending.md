@@ -15,7 +15,7 @@ withheld, but a retry got the stored result, and the payee's balance showed the 
 
 - `Rehearsals` runs the very entry on a copy of the very state, with nothing else in flight, and that entry is then logged unchanged. A read is rehearsed on a view of its own place in the log.
 - `UnvouchedWrites` knows whether the state has a record or a refusal that no second source, clean check or rehearsal has vouched for. If it has, and a row is found wrong, every request is refused.
-  A leader that has waited 0.5 s sets a register, so that a restart or a copy does not forget it. A replica that has seen less than that of the log after a write assumes the worst.
+  [Log entries and checkpoints carry that fact](checkpoint-forgets-unvouched-writes.md).
 
 | Other option | Why not |
 |---|---|
@@ -25,8 +25,5 @@ withheld, but a retry got the stored result, and the payee's balance showed the 
 | Find the bad record in the journal | Each kind of wrong row needs a rule of its own, and a refusal leaves no record |
 
 **Cost.** Under load some write is nearly always unconfirmed when a replica comes to stand alone, so a wrong row then stops its whole shard, and a mending too. With no wrong row, nothing waits.
-
-**What is left.** A checkpoint does not say whether its last entries were vouched for, so a restart from one that was taken before the register was set forgets it. That is a known issue.
-Assuming the worst of every checkpoint stopped three shards of `SoleSourceTest` that had used no wrong row. A bit in the checkpoint would close it.
 
 **Tests.** `UntriedRowsTest`, and `SoleFuzzTest`, which is the tester's fuzzer. It had given wrong answers in 3 of 85 seeds.

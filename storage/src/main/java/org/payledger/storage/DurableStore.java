@@ -25,12 +25,17 @@ public interface DurableStore extends Store, AutoCloseable {
      * Makes everything written so far durable, as the state at a log index, and links it into {@code directory},
      * which is created if it is missing. Returns at once; later writes are not included. Checkpoints finish in order,
      * on the owner's thread. A restore or a close fails those that have not finished.
+     *
+     * @param isUnvouched whether the state holds writes that the owner has yet to see confirmed. See {@link #openedUnvouched}
      */
-    CompletableFuture<Void> checkpoint(long logIndex, Path directory, Integrity.Handover proof);
+    CompletableFuture<Void> checkpoint(long logIndex, Path directory, Integrity.Handover proof, boolean isUnvouched);
+
+    /** What was said of the checkpoint directory that it was opened at, or last restored. It is false for an export, and for those of earlier releases. */
+    boolean openedUnvouched();
 
     /** A checkpoint that carries no proof. */
     default CompletableFuture<Void> checkpoint(long logIndex, Path directory) {
-        return checkpoint(logIndex, directory, Integrity.Handover.NEVER);
+        return checkpoint(logIndex, directory, Integrity.Handover.NEVER, false);
     }
 
     /**

@@ -7,8 +7,6 @@ public record Register(long version, byte[] value) {
     public static final Register UNSET = new Register(0, new byte[0]);
     /** How the names begin of the registers that make up the index of charges. */
     public static final String CHARGES = "stripe/charge/";
-    /** Has a byte while its shard has applied writes that nothing has vouched for. Only its leader sets it. */
-    public static final String UNVOUCHED = "unvouched-writes";
 
     public boolean isSameAs(Register other) {
         return version == other.version && Arrays.equals(value, other.value);

@@ -7,7 +7,6 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Decoder;
 import org.payledger.codec.Encoder;
 import org.payledger.ledger.model.LedgerRules;
-import org.payledger.ledger.model.Register;
 import org.payledger.ledger.model.ShardStatus;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Command;
@@ -220,11 +219,6 @@ public final class Shard {
     /** How many commands have made a record or been refused since it was opened. */
     public long outcomes() {
         return outcomes;
-    }
-
-    /** The register {@link Register#UNVOUCHED}, from memory. */
-    public Register unvouchedNote() {
-        return state.lost.unvouchedNote();
     }
 
     /** The slots that it owns, and where it last knew the others to be. */

@@ -93,6 +93,9 @@ public final class Fitness {
     }
 
     private @Nullable String problemOfState() {
+        if (!proof.wrongRows().isEmpty() && crossCheck.inDispute())
+            return "it refuses all requests, since some of its rows contradict its journal, and another replica has made something"
+                    + " else of the log. Start any replica that is down. If none is, force a quorum on one that has no wrong rows";
         if (!proof.wrongRows().isEmpty() && isStopped)
             return "it refuses all requests, since some of its rows contradict its journal, and writes that no other replica"
                     + " confirmed may have used them. Start a replica that is down, or restore the cluster";

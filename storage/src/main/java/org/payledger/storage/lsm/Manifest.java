@@ -28,6 +28,8 @@ record Manifest(long logIndex, long lastPosition, List<byte[]> journalTail, List
     static final Manifest EMPTY = new Manifest(0, 0, List.of(), List.of());
     static final SealedFile FORMAT = new SealedFile(0x504c4d46, 1, 2);
     static final String SUFFIX = ".manifest";
+    /** Begins the name of a manifest whose state holds unconfirmed writes. Like a proof, it goes with every copy, and earlier releases overlook it. */
+    static final String UNVOUCHED_PREFIX = "unvouched-";
 
     private static final Codec<Manifest> CODEC = Codec.of(Manifest.class);
 
@@ -70,6 +72,11 @@ record Manifest(long logIndex, long lastPosition, List<byte[]> journalTail, List
     boolean isProvedIn(Path checkpoint) throws IOException {
         String suffix = provedSuffix();
         return Disk.list(checkpoint).stream().anyMatch(file -> file.toString().endsWith(suffix));
+    }
+
+    static boolean isUnvouchedIn(Path checkpoint) throws IOException {
+        return Disk.list(checkpoint).stream()
+                .anyMatch(file -> file.getFileName().toString().startsWith(UNVOUCHED_PREFIX));
     }
 
     void write(Path file) throws IOException {

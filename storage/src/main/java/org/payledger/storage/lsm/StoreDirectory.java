@@ -209,13 +209,15 @@ final class StoreDirectory {
     }
 
     /** Makes a checkpoint directory of runs that are in use. */
-    void publish(Manifest manifest, List<SummaryFile> shared, Path target, boolean isProved) throws IOException {
+    void publish(Manifest manifest, List<SummaryFile> shared, Path target, boolean isProved, boolean isUnvouched)
+            throws IOException {
         Disk.createDirectories(target);
         for (RunInfo run : manifest.runs())
             link(run, target);
         SummaryFiles.publish(shared, target);
         Disk.sync(target);
-        manifest.write(target.resolve(storage.newName() + (isProved ? manifest.provedSuffix() : Manifest.SUFFIX)));
+        manifest.write(target.resolve((isUnvouched ? Manifest.UNVOUCHED_PREFIX : "") + storage.newName()
+                + (isProved ? manifest.provedSuffix() : Manifest.SUFFIX)));
     }
 
     /** Has the store open at a checkpoint whose runs are in use. */

@@ -106,7 +106,7 @@ final class IntegrityTest {
     void aCheckpointFromBeforeTheProofDoesNotCarryIt() {
         fill(Table.ACCOUNTS, 0, 1);
         store.integrity().doubt();
-        var taken = store.checkpoint(++checkpoints, last(), Handover.AT_ONCE);
+        var taken = store.checkpoint(++checkpoints, last(), Handover.AT_ONCE, false);
         store.integrity().prove(store.integrity().faults());
         node.await(taken);
         reopen("another");
@@ -144,6 +144,21 @@ final class IntegrityTest {
         assertThat(store.integrity().isProved()).isFalse();
     }
 
+    @Test
+    void aCheckpointSaysWhetherItHoldsUnvouchedWritesAndKeepsItsProof() {
+        fill(Table.ACCOUNTS, 0, 1);
+        node.await(store.checkpoint(++checkpoints, last(), Handover.AT_ONCE, true));
+        Path marked = last();
+        reopen("another");
+        assertThat(store.openedUnvouched()).isTrue();
+        assertThat(store.integrity().isProved()).isTrue();
+        checkpoint(Handover.AT_ONCE);
+        store.restore(last());
+        assertThat(store.openedUnvouched()).isFalse();
+        store.restore(marked);
+        assertThat(store.openedUnvouched()).isTrue();
+    }
+
     private void fill(Table table, int from, int value) {
         store.advance(1, 0, Long.MAX_VALUE);
         for (int row = from; row < from + ROWS; row++)
@@ -151,7 +166,7 @@ final class IntegrityTest {
     }
 
     private void checkpoint(Handover proof) {
-        node.await(store.checkpoint(++checkpoints, last(), proof));
+        node.await(store.checkpoint(++checkpoints, last(), proof, false));
     }
 
     private void reopen(String home) {

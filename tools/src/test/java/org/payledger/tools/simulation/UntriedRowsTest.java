@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
@@ -17,7 +18,6 @@ import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.Table;
-import org.payledger.testkit.KnownIssue;
 
 /** Requests that need a wrong row arrive just as its replica begins to serve as the sole source. */
 final class UntriedRowsTest extends DivergenceScript {
@@ -57,7 +57,6 @@ final class UntriedRowsTest extends DivergenceScript {
     }
 
     @Test
-    @KnownIssue(symptom = "\\[the payee's balance\\] Expecting .*1400")
     void whatSuchAWriteMadeIsNotShownAfterACheckpointAndARestartThatFollowAtOnce() {
         keepBobsSpentBalance();
         copyFromTheLeader(followers.getFirst());
@@ -76,7 +75,6 @@ final class UntriedRowsTest extends DivergenceScript {
 
     /** A leader with no majority can log nothing, so the checkpoint may come at any time in the outage. */
     @Test
-    @KnownIssue(symptom = "\\[the payments from an empty account\\] Expecting .*Applied")
     void norIsItAcknowledgedByASurvivorThatRestartsBeforeItIsForced() {
         keepBobsSpentBalance();
         start(bobPays("again", 400));
@@ -95,11 +93,68 @@ final class UntriedRowsTest extends DivergenceScript {
     }
 
     @Test
+    void aSurvivorThatIsRestartedBeforeItIsForcedDoesNotShowWhatSuchAWriteMade() {
+        keepBobsSpentBalance();
+        var applied = start(bobPays("again", 400));
+        long last = host(leader).replica().lastIndex();
+        stepUntil(() -> host(leader).replica().status().appliedIndex() > last);
+        followers.forEach(id -> cluster.machine(id).kill());
+        cluster.lostWrites = true;
+        assertThat(answersOf(List.of(applied))).noneMatch(Outcome.Applied.class::isInstance);
+        restartFromCheckpoints(List.of(leader));
+        cluster.requestForce(leader, 0, followers);
+        cluster.demand("the forcing", () -> host(leader).replica().status().forcedQuorums() > 0);
+        cluster.scheduler.runFor(Duration.ofSeconds(5));
+        assertUnanswered(bobPays("again", 400));
+        assertUnanswered(gateway -> gateway.account("ann"));
+        assertThat(host(leader).fitness().problem()).contains("refuses all requests");
+    }
+
+    @Test
+    void aCheckpointOfAWriteThatIsConfirmedLaterStopsNoShard() {
+        keepBobsSpentBalance();
+        copyFromTheLeader(followers.getFirst());
+        call(gateway -> gateway.submit("sound", new Operation.Transfer("ann", "funding:USD", 1, "USD", Metadata.NONE)));
+        List<Integer> twins = List.of(leader, followers.getFirst());
+        twins.forEach(node -> cluster.demand("a checkpoint", host(node).replica().checkpoint()::isDone));
+        cluster.scheduler.runFor(Duration.ofSeconds(3));
+        cluster.ids().forEach(node -> cluster.machine(node).kill());
+        twins.forEach(cluster::start);
+        cluster.scheduler.runFor(Duration.ofSeconds(20));
+        assertUnanswered(bobPays("again", 400));
+        assertThat(call(gateway -> gateway.account("ann")).orElseThrow().available().longValueExact()).isEqualTo(999);
+    }
+
+    @Test
+    void theStatusSaysWhatToDoOnceTheSoundReplicaIsBack() {
+        keepBobsSpentBalance();
+        copyFromTheLeader(followers.getFirst());
+        cluster.machine(followers.getLast()).kill();
+        assertUnanswered(bobPays("again", 400));
+        cluster.start(followers.getLast());
+        cluster.scheduler.runFor(Duration.ofSeconds(20));
+        assertThat(host(cluster.leadersOf(0).getFirst()).fitness().problem()).contains("force a quorum");
+    }
+
+    @Test
     void anUnconfirmedWriteIsAnsweredOnceTheRowsAreFoundSound() {
         copyFromTheLeader(followers.getFirst());
         cluster.machine(followers.getLast()).kill();
         assertThat(call(bobPays("once", 400))).isInstanceOf(Outcome.Applied.class);
         assertThat(balanceOfBob()).isEqualTo(100);
+    }
+
+    private void restartFromCheckpoints(List<Integer> nodes) {
+        nodes.forEach(node -> cluster.demand("a checkpoint", host(node).replica().checkpoint()::isDone));
+        nodes.forEach(node -> cluster.machine(node).kill());
+        nodes.forEach(cluster::start);
+        cluster.scheduler.runFor(Duration.ofSeconds(10));
+    }
+
+    private void stepUntil(BooleanSupplier condition) {
+        for (int step = 0; step < 100_000 && !condition.getAsBoolean(); step++)
+            cluster.scheduler.runFor(Duration.ofNanos(10_000));
+        assertThat(condition.getAsBoolean()).isTrue();
     }
 
     private void keepBobsSpentBalance() {

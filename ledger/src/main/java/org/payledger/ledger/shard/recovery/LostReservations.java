@@ -57,7 +57,6 @@ public final class LostReservations implements MoveRecovery {
     private final OwnedSlots ownedSlots;
     private Stored state;
     private int mended;
-    private Register unvouchedNote;
     /** What the shard has to mend whenever it is not sound. */
     private Duty due;
     /** Whether the present entry raised the count of forced quorums by one, and has yet to bring the force request's record. */
@@ -69,7 +68,6 @@ public final class LostReservations implements MoveRecovery {
         this.ownedSlots = ownedSlots;
         this.fences = fences;
         this.registers = registers;
-        unvouchedNote = registers.get(Register.UNVOUCHED);
         resending = new ResendingGate(store, header);
         milestones = new MilestoneBook(ownedSlots.shard, store, header);
         dues = new Rows<>(store, Table.REGISTERS, Due.class);
@@ -170,10 +168,6 @@ public final class LostReservations implements MoveRecovery {
         return state.forcedQuorums > 0 || registers.get(Mended.REGISTER).version() > 0;
     }
 
-    public Register unvouchedNote() {
-        return unvouchedNote;
-    }
-
     public Reply getRegister(String name) {
         return new Reply.Value(
                 name.equals(Mended.FENCES_REGISTER) ? Mended.ofFences(fences.doubts()) : registers.get(name));
@@ -184,8 +178,6 @@ public final class LostReservations implements MoveRecovery {
                 || (command.name().equals(Mended.REGISTER) && header.follows(RuleVersion.V0_6));
         if (needsPassword && fences.barsFrame()) return fences.refusal();
         Reply reply = registers.set(command);
-        if (reply instanceof Reply.Value(Register set) && command.name().equals(Register.UNVOUCHED))
-            unvouchedNote = set;
         if (reply instanceof Reply.Value(Register set) && command.name().equals(Mended.REGISTER)) {
             boolean wasSound = isSound();
             mended = Mended.count(set);

@@ -14,15 +14,17 @@ import org.payledger.ledger.shard.state.Stopwatch;
 /**
  * The frames of one log entry. The entry is a format byte, from format 4 the version of its rules, the leader's clock,
  * from format 2 its stopwatch, from format 3 its count of forced quorums, from format 4 its latest digest and that
- * one's time, from the rules of 0.5.0 the jump that the leader's clock leaves out, from those of 0.6.0 a flag and any lapsed stopwatch, and then each frame after its id and length.
+ * one's time, from the rules of 0.5.0 the jump that the leader's clock leaves out, from those of 0.6.0 a flag and any lapsed stopwatch,
+ * from those of 0.8.0 the time up to which its outcomes are vouched for, and then each frame after its id and length.
  *
  * @param doubtedMicros how far the clocks have jumped ahead of {@code clockMicros}, while that is in doubt. It is negated if only half of them are ahead
  * @param lapsed see {@link Shard#noteLapsed}
  * @param digestTime -1 if there is no digest
+ * @param vouchedTime the leader's {@link UnvouchedWrites#vouchedTime}, which is never after {@code digestTime}. It is -1 under earlier rules
  */
 public record Batch(RuleVersion rules, long clockMicros, long doubtedMicros, @Nullable Stopwatch stopwatch,
         @Nullable Stopwatch lapsed, int forcedQuorums,
-        long digestTime, long digest, List<Part> frames) {
+        long digestTime, long digest, long vouchedTime, List<Part> frames) {
     /** A {@link Frame}, whose calls may lie in a larger array. */
     public record Part(long id, byte[] bytes, int from, int size) {
         static Part of(Frame frame) {
@@ -42,6 +44,7 @@ public record Batch(RuleVersion rules, long clockMicros, long doubtedMicros, @Nu
         Stopwatch reading = Objects.requireNonNull(stopwatch, "only the latest format is written");
         int size = 2 + (hasDoubt(rules) ? 6 : 5) * Long.BYTES + Integer.BYTES;
         if (hasLapse(rules)) size += 1 + (lapsed == null ? 0 : 2 * Long.BYTES);
+        if (hasVouchedTime(rules)) size += Long.BYTES;
         for (Part frame : frames)
             size += Long.BYTES + Integer.BYTES + frame.size();
         ByteBuffer entry = ByteBuffer.allocate(size).put(FORMAT).put((byte) rules.ordinal())
@@ -52,6 +55,7 @@ public record Batch(RuleVersion rules, long clockMicros, long doubtedMicros, @Nu
             entry.put((byte) (lapsed == null ? 0 : 1));
             if (lapsed != null) entry.putLong(lapsed.run()).putLong(lapsed.micros());
         }
+        if (hasVouchedTime(rules)) entry.putLong(vouchedTime);
         for (Part frame : frames)
             entry.putLong(frame.id()).putInt(frame.size()).put(frame.bytes, frame.from, frame.size);
         return entry.array();
@@ -90,6 +94,7 @@ public record Batch(RuleVersion rules, long clockMicros, long doubtedMicros, @Nu
         long digest = format == FORMAT ? entry.getLong() : 0;
         long doubtedMicros = hasDoubt(rules) ? entry.getLong() : 0;
         Stopwatch lapsed = hasLapse(rules) && entry.get() != 0 ? new Stopwatch(entry.getLong(), entry.getLong()) : null;
+        long vouchedTime = hasVouchedTime(rules) ? entry.getLong() : -1;
         List<Part> frames = new ArrayList<>();
         while (entry.hasRemaining()) {
             long id = entry.getLong();
@@ -100,7 +105,7 @@ public record Batch(RuleVersion rules, long clockMicros, long doubtedMicros, @Nu
             entry.position(entry.position() + length);
         }
         return new Batch(rules, clockMicros, doubtedMicros, stopwatch, lapsed, forcedQuorums, digestTime, digest,
-                frames);
+                vouchedTime, frames);
     }
 
     private static boolean hasDoubt(RuleVersion rules) {
@@ -109,6 +114,10 @@ public record Batch(RuleVersion rules, long clockMicros, long doubtedMicros, @Nu
 
     private static boolean hasLapse(RuleVersion rules) {
         return rules.atLeast(RuleVersion.V0_6);
+    }
+
+    private static boolean hasVouchedTime(RuleVersion rules) {
+        return rules.atLeast(RuleVersion.V0_8);
     }
 
     private static RuleVersion rules(byte format, ByteBuffer entry) {

@@ -77,12 +77,12 @@ public final class Batches {
     private Batch trialOf(Frame frame) {
         Shard shard = state.get().shard();
         long now = dateFor(status.get()).map(EntryDate::micros).orElse(shard.clock());
-        return new Batch(rulesFor(shard), now, 0, null, null, status.get().forcedQuorums(), -1, 0,
+        return new Batch(rulesFor(shard), now, 0, null, null, status.get().forcedQuorums(), -1, 0, -1,
                 List.of(Batch.Part.of(frame)));
     }
 
     /** An entry as of now. Null while the shard is closed or has no date. */
-    public @Nullable Batch batchOf(List<Frame> frames) {
+    public @Nullable Batch batchOf(List<Frame> frames, long vouchedTime) {
         EntryDate now = dateFor(status.get()).orElse(null);
         ShardState.Open open = state.ifOpen();
         if (now == null || open == null) return null;
@@ -90,7 +90,7 @@ public final class Batches {
         return new Batch(rulesFor(open.shard()), now.micros(), now.doubtedMicros(),
                 timekeeper.read(steadyMicros(), now.micros()),
                 timekeeper.readLapsed(steadyMicros(), open.shard().stopwatch()),
-                status.get().forcedQuorums(), open.shard().clock(), open.shard().digest(),
+                status.get().forcedQuorums(), open.shard().clock(), open.shard().digest(), vouchedTime,
                 frames.stream().map(Batch.Part::of).toList());
     }
 
@@ -116,7 +116,7 @@ public final class Batches {
         return new Batch(RuleVersion.LATEST, now.micros(), now.doubtedMicros(),
                 timekeeper.read(steadyMicros(), now.micros()),
                 timekeeper.readLapsed(steadyMicros(), last),
-                status.get().forcedQuorums() + 1, -1, 0,
+                status.get().forcedQuorums() + 1, -1, 0, -1,
                 List.of(Batch.Part.of(frame)));
     }
 

@@ -50,8 +50,7 @@ public final class Rehearsals {
 
     /** Whether a wrong row may have been used already. Nothing tells what has come of that, so no answer may be given. */
     public boolean comeTooLate() {
-        ShardState.Open open = state.ifOpen();
-        return areNeeded() && open != null && unvouched.existIn(open.shard());
+        return areNeeded() && unvouched.exist();
     }
 
     /** A rehearsal knows only the rows that were found before it. If another is found by the time of the answer, the frame must come again. */

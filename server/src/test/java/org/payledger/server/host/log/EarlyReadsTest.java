@@ -54,7 +54,7 @@ final class EarlyReadsTest {
             var key = new KeyHash(random.nextInt(SlotMap.SLOTS), new Digest(random.nextLong(), random.nextLong()));
             Frames.COMMANDS.write(frame, new Command.ReserveKey(key, new Digest(1, 1), 0, null));
         }
-        return new Batch(RuleVersion.LATEST, 1, 0, new Stopwatch(1, 1), null, 0, -1, 0,
+        return new Batch(RuleVersion.LATEST, 1, 0, new Stopwatch(1, 1), null, 0, -1, 0, -1,
                 List.of(Batch.Part.of(new Frame(1, Frames.finish(frame, 0)))));
     }
 

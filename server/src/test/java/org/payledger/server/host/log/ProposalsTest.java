@@ -154,7 +154,7 @@ class ProposalsTest {
 
     @Test
     void readsItsOwnEntriesAndRefusesAnUnknownFormat() {
-        var batch = new Batch(RuleVersion.LATEST, 42, 5, new Stopwatch(-7, 8), new Stopwatch(2, 6), 3, 41, -9,
+        var batch = new Batch(RuleVersion.LATEST, 42, 5, new Stopwatch(-7, 8), new Stopwatch(2, 6), 3, 41, -9, 40,
                 List.of(Batch.Part.of(new Frame(-1, new byte[]{1, 2})), Batch.Part.of(new Frame(5, new byte[0]))));
         byte[] entry = batch.encode();
         Batch decoded = Batch.decode(ByteBuffer.wrap(entry));
