@@ -24,6 +24,7 @@ It holds from cluster version 8.
 2. Any such node sends the departure to the old key. It waits there if the key has no payment. A payment that has not heard of the charge keeps it as a row. One that has the charge refuses it, and keeps that answer.
 3. The node saves the result. Only then does the new name hear of the charge. Each node gets the same answer, so it does not matter which one dies.
 4. Notices under a key bear the file's generation. A payment takes none that is older than the departure it keeps. A return to a key is simply a later generation, and a stale departure or return is older than what followed it. A step that was planned before version 8 is older than every generation.
+5. A shard at version 8 refuses a step that was planned by the older rules. Its sender reads the file again, and the move begins anew at step 1 ([why](bugs/old-move-fails-payment-after-the-upgrade.md)).
 
 A notice waits for a day, but a departure waits for a key's life, or a node that was paused for two days could park its notice behind none.
 

@@ -13,7 +13,7 @@ Such a file is now turned back into a move that is still to be decided, and the 
 has it, unless the old move has already failed that payment. The second key may have been told, if a forced quorum lost the failure, so it gets a departure too, and the
 charge stays only if that is accepted. `StripeMovesTest.aMoveThatWasCutOffBeforeVersion8FailsNoPayment` cuts the old move off after each of its frames.
 
-A move to a payment that existed already is not taken back, since the save of the file also confirmed that payment. If the first key then paid, both have the charge, and
+A move to a payment that existed already is not taken back if the save of the file also confirmed that payment. If the first key then paid, both have the charge, and
 the first fails, as it did in 0.7.0.
 
 A node that was paused inside such a move from before the upgrade was finalized still sent the unconditional failure when it resumed, though
@@ -25,5 +25,5 @@ later than the generation that had replaced them.
 Every step that has a generation now says so, and counts as later than any that has none, whatever their times. Dating the old steps before the file's save would have rested on two nodes'
 clocks. Refusing them at version 8 would have left those that wait under a key, whose times may also be ahead. Old entries have no step of the new kind, so they replay as they did.
 
-The paused node could also list the move after it had been taken back. It now reads the file again when its last save is overtaken, and withdraws that exception. If it dies
-between those two steps, the exception stays until an operator closes it.
+The paused node could also list the move after it had been taken back, and withdrew that exception again. The order of steps helped only if another node had taken the move back, so
+a shard now [refuses such steps as they arrive](old-move-fails-payment-after-the-upgrade.md) as well.

@@ -27,11 +27,16 @@ public record Charge(String account, String id, String currency, long amount, lo
      */
     public record Move(long time, boolean away, @Since(8) @Nullable Boolean conditional) {
         /** Whoever plans by the rules of version 8 has seen the older moves, however late a paused node sends them. */
-        private static final Comparator<Move> ORDER = Comparator.comparing((Move move) -> move.conditional != null)
+        private static final Comparator<Move> ORDER = Comparator.comparing(Move::hasGeneration)
                 .thenComparingLong(Move::time);
 
         public static Move beforeVersion8(long time, boolean away) {
             return new Move(time, away, null);
+        }
+
+        /** Whether it was planned by the rules of cluster version 8. */
+        public boolean hasGeneration() {
+            return conditional != null;
         }
 
         public boolean isConditional() {

@@ -28,6 +28,11 @@ public sealed interface Notice {
         };
     }
 
+    static Charge.@Nullable Move moveOf(Notice notice) {
+        Charge charge = chargeOf(notice);
+        return charge == null ? null : charge.move();
+    }
+
     /** Of those that waited for a key's payment, the ones whose charges have not {@linkplain Charge#move left} that key. */
     static List<Notice> withoutDeparted(List<Notice> waiting) {
         Map<String, Charge.Move> latest = new HashMap<>();

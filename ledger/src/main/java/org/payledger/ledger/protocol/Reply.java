@@ -409,6 +409,11 @@ public sealed interface Reply {
     @Since(8)
     record DateUnconfirmed() implements Reply {}
 
+    /** Nothing was recorded, since the notice is a step of a charge's move that was planned before cluster version 8. */
+    @Tag(187)
+    @Since(8)
+    record PlannedBeforeUpgrade() implements Reply {}
+
     /** Nothing was recorded, since the refund may be only the release of what its charge did not capture. */
     @Tag(244)
     @Since(7)

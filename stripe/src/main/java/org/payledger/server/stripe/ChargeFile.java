@@ -74,6 +74,8 @@ final class ChargeFile {
     final String id;
     /** Until the cluster is at version 6, release 0.5.0 must read the file as this one does. */
     final boolean version6;
+    /** Whether this reading plans moves by the rules of cluster version 8. It keeps to one set, though the version may change. */
+    final boolean version8;
     @Nullable
     PaymentName name;
     String payment;
@@ -100,13 +102,14 @@ final class ChargeFile {
 
     private final List<Entry> entries;
 
-    ChargeFile(String account, String id, Stored stored, boolean version6) {
+    ChargeFile(String account, String id, Stored stored, boolean version6, boolean version8) {
         if (stored.format != FORMAT && stored.format != FORMAT_WITH_DISMISSAL) {
             throw new IllegalStateException("a charge's file has format " + stored.format);
         }
         this.account = account;
         this.id = id;
         this.version6 = version6;
+        this.version8 = version8;
         name = stored.name;
         payment = stored.payment;
         vouched = stored.vouched;

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.gateway.notices.ChargeStore.Saving;
 import org.payledger.ledger.gateway.notices.Delivery;
 import org.payledger.ledger.model.Charge;
@@ -28,8 +29,16 @@ import tools.jackson.databind.node.ObjectNode;
 record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, boolean ignoreUnnamed,
         ConnectedAccounts connected, Envelope event) {
     Result follow(Sighting sighting) {
+        try {
+            return followUntilSaved(sighting);
+        } catch (Unavailable refusal) {
+            if (!refusal.wasPlannedBeforeUpgrade() || !hasVersion8()) throw refusal;
+            return followUntilSaved(sighting);
+        }
+    }
+
+    private Result followUntilSaved(Sighting sighting) {
         boolean agrees = true;
-        Optional<String> oldMove = Optional.empty();
         for (int attempt = 0; attempt < Docket.ATTEMPTS; attempt++) {
             OpenFile opened = files.open(ledger, event, sighting.charge());
             ChargeFile file = opened.file;
@@ -37,8 +46,6 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
                 opened.save();
                 continue;
             }
-            // Another node has taken the move back, perhaps before this one listed it.
-            if (file.moves.leftKey().isEmpty()) oldMove.ifPresent(new Naming(ledger, file)::withdrawMove);
             if (file.name != null && file.lacksPayment()) docket().takeWaiting(file);
             if (sighting.name() != null) file.guess = null;
             if (sighting.endsIntentThatLeft(file, new Naming(ledger, file)::meansNone))
@@ -61,12 +68,13 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
                 new Recollection(ledger, naming, file).recallSent();
             boolean moving = file.moves.target() != null;
             List<Notice> notices = moving ? List.of() : file.send(version7);
+            // A move can be taken back only until its target hears of the charge, so the key that it leaves hears first.
+            List<Notice> withFile = file.moves.isUnfinished() ? List.of() : notices;
             // Of two nodes that have asked Stripe at once, the second to save must ask again.
-            Saving saving = opened.save(file.stored(), notices, asked);
+            Saving saving = opened.save(file.stored(), withFile, asked);
             if (saving == Saving.OVERTAKEN || moving || hasMissedItsNotification(file)) continue;
 
-            oldMove = naming.unfinishedOldMove();
-            agrees &= naming.finishMove(event, version7,
+            agrees &= naming.finishMove(event,
                     () -> opened.save(file.stored(), List.of(), true) != Saving.OVERTAKEN);
             Result result = deliver(file, naming, notices, saving);
             if (new Recollection(ledger, naming, file).recallRecordedRest()) {
@@ -77,7 +85,7 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
             boolean changed = file.list(complaints);
             file.delivered();
             boolean overtaken = !opened.save();
-            if (overtaken && (changed || oldMove.isPresent())) continue;
+            if (overtaken && changed) continue;
 
             if (opened.mayHaveGoneBack() || file.id.isEmpty()) file.settle(Complaints.disproved(file));
             docket().restate(file, subject(file), overtaken);

@@ -147,8 +147,8 @@ final class Naming {
         Moves moves = file.moves;
         if (moves.target() != null) {
             decideMove(moves.target(), event);
-        } else if (hasGenerations() && moves.isUnfinished() && file.payment.isEmpty()) {
-            // It was cut off before version 8, and begins again as any move does now.
+        } else if (hasGenerations() && moves.isUnfinished()) {
+            // It was planned before version 8, and begins again as any move does now.
             file.moves = moves.towards(file.name, now());
             file.name = new PaymentName(moves.leftKey(), true);
         } else if (hasGenerations() && moves.generation() == null && moves.isUnfinishedAt(event)) {
@@ -169,26 +169,17 @@ final class Naming {
         boolean isOld = file.moves.isUnfinished() && file.moves.leftKey().equals(key.text());
         if (isOld ? !takesBack(key, target) : depart(key) == Delivery.PARKED) {
             file.moves = file.moves.withNoticesUnder(key.text()).finishedBy(event);
-            moveTo(target, resolve(target, file.state.created()));
+            moveTo(target, file.payment.isEmpty() ? resolve(target, file.state.created()) : file.payment);
             file.vouched |= !target.byKey() && !file.payment.isEmpty();
             return;
         }
         if (isOld) {
-            withdrawMove(rivalry(key, target) + MOVED);
+            ledger.call(gateway -> gateway.withdraw(Case.Kind.CONTRADICTION, file.id, rivalry(key, target) + MOVED))
+                    .join();
             file.moves = file.moves.withNoticesUnder("");
+            file.payment = "";
         }
         file.moves = file.moves.towards(null, now());
-    }
-
-    /** How {@link #finishMove} will list a move from before version 8, which another node may yet take back. */
-    Optional<String> unfinishedOldMove() {
-        if (file.moves.generation() != null || !file.moves.isUnfinished()) return Optional.empty();
-        return Optional
-                .of(rivalry(new PaymentName(file.moves.leftKey(), true), Objects.requireNonNull(file.name)) + MOVED);
-    }
-
-    void withdrawMove(String listed) {
-        ledger.call(gateway -> gateway.withdraw(Case.Kind.CONTRADICTION, file.id, listed)).join();
     }
 
     /**
@@ -196,32 +187,40 @@ final class Naming {
      * the target, which must therefore let the charge go.
      */
     private boolean takesBack(PaymentName key, PaymentName target) {
+        PaymentName addressee = file.payment.isEmpty() ? target : new PaymentName(file.payment, false);
         return !isRefusedKey(key) && depart(key) == Delivery.APPLIED
                 && sale(resolve(key, Long.MAX_VALUE)).filter(Naming::hasFailed).isEmpty()
-                && (!target.byKey() || isRefusedKey(target) || depart(target) != Delivery.APPLIED);
+                && (meansNone(addressee) || depart(addressee) != Delivery.APPLIED);
     }
 
     /**
      * Lists a move, and fails the charge under the key that it has left, since what waits there would confirm a second payment.
      * That is final, so call it only once the file is saved. From version 8 it only repeats the departure, unless a forced
-     * quorum has lost that and the key has paid. Returns as {@link #add} does.
+     * quorum has lost that and the key has paid. A shard of version 8 refuses the steps of the older rules, and the file must
+     * then be read again. Returns as {@link #add} does.
      *
      * @param isCurrent whether no other node has changed the file
      */
-    boolean finishMove(Envelope event, boolean version7, BooleanSupplier isCurrent) {
+    boolean finishMove(Envelope event, BooleanSupplier isCurrent) {
         if (!file.moves.isUnfinishedAt(event)) return true;
-        var left = new PaymentName(file.moves.leftKey(), true);
         PaymentName name = Objects.requireNonNull(file.name);
-        contradict(left, name, MOVED);
-        if (!left.equals(name) && !madeBy(left, file.payment) && !isRefusedKey(left) && mustFail(left, isCurrent)) {
-            deliver(left, file.failureUnderLeftKey(version7 ? file.moves.finalDeparture(now()) : null));
-        }
-        if (version7 && file.moves.generation() == null && name.byKey() && file.payment.isEmpty()
+        leaveKey(isCurrent);
+        if (hasVersion7() && file.moves.generation() == null && name.byKey() && file.payment.isEmpty()
                 && file.moves.former().contains(name)) {
             file.returnToKey(now()).ifPresent(notice -> deliver(name, notice));
         }
         file.moves = file.moves.finishedBy(event);
         return false;
+    }
+
+    /** It lists the move last, since one whose failure is refused may be taken back. */
+    private void leaveKey(BooleanSupplier isCurrent) {
+        var left = new PaymentName(file.moves.leftKey(), true);
+        PaymentName name = Objects.requireNonNull(file.name);
+        if (!left.equals(name) && !madeBy(left, file.payment) && !isRefusedKey(left) && mustFail(left, isCurrent)) {
+            deliver(left, file.failureUnderLeftKey(hasVersion7() ? file.moves.finalDeparture(now()) : null));
+        }
+        contradict(left, name, MOVED);
     }
 
     private boolean mustFail(PaymentName left, BooleanSupplier isCurrent) {
@@ -231,10 +230,10 @@ final class Naming {
                 || sale(resolve(left, Long.MAX_VALUE)).filter(found -> !hasThisCharge(found)).isEmpty();
     }
 
-    /** It is applied, and changes nothing, if the key's payment has the charge already. */
-    private Delivery depart(PaymentName key) {
+    /** It is applied, and changes nothing, if the name's payment has the charge already. */
+    private Delivery depart(PaymentName name) {
         long generation = Objects.requireNonNull(file.moves.generation());
-        return deliver(key, file.failureUnderLeftKey(new Charge.Move(generation, true, true)));
+        return deliver(name, file.failureUnderLeftKey(new Charge.Move(generation, true, true)));
     }
 
     /**
@@ -345,8 +344,7 @@ final class Naming {
             // Late events, and those of the intent, still bear a key that the charge has left.
             if (wasLeft && !corrects) return true;
             // Before version 7, its failure under that key is final.
-            corrects &= !file.moves.isUnfinished()
-                    && (!wasLeft || ledger.gateway().clusterVersion() >= Gateway.VERSION_7);
+            corrects &= !file.moves.isUnfinished() && (!wasLeft || hasVersion7());
         }
         if (payment.isEmpty() && !corrects) return contradict(first, name, "");
         if (!file.payment.isEmpty()) {
@@ -371,7 +369,12 @@ final class Naming {
         // Its departure from a key that it names again must be taken back, though nothing waits under the first.
         boolean returns = !hasGenerations() && earlier != null && payment.isEmpty() && name.byKey()
                 && file.moves.former().contains(name);
-        if (delivery == Delivery.PARKED || returns) file.moves = file.moves.withNoticesUnder(first.text());
+        if (delivery == Delivery.PARKED || returns) {
+            // The file has room for only one key that has yet to hear of a departure.
+            if (file.moves.isUnfinished() && !madeBy(new PaymentName(file.moves.leftKey(), true), payment))
+                leaveKey(() -> true);
+            file.moves = file.moves.withNoticesUnder(first.text());
+        }
         // No search finds the notices that wait with a hold.
         boolean mayBeHeld = earlier != null && delivery == Delivery.UNKNOWN_PAYMENT && mayHaveOutlivedItsKey()
                 && ledger.call(gateway -> gateway.hasEndedUse(first.text())).join();
@@ -409,7 +412,11 @@ final class Naming {
 
     /** Another node may have heard of cluster version 8 first. */
     private boolean hasGenerations() {
-        return file.moves.generation() != null || ledger.gateway().clusterVersion() >= Gateway.VERSION_8;
+        return file.moves.generation() != null || file.version8;
+    }
+
+    private boolean hasVersion7() {
+        return ledger.gateway().clusterVersion() >= Gateway.VERSION_7;
     }
 
     private Delivery deliver(PaymentName name, Notice notice) {

@@ -45,6 +45,8 @@ public final class OldCharges implements FailedCharges {
         var ledger = new BackgroundGateway(gateway, thread);
         return CompletableFuture.runAsync(() -> {
             ChargeFile file = files.open(ledger, charge.account(), charge.id()).file;
+            // The event that ends the move tells whichever payment then has the charge.
+            if (file.moves.isUnfinished()) return;
             Notice.Captured notice = file.partialCapture();
             // Notices that waited under a key reached its payment unknown to the file.
             boolean waited = file.payment.isEmpty() && file.name != null && file.moves.former().isEmpty();

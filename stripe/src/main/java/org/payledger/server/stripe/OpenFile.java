@@ -43,8 +43,9 @@ final class OpenFile {
         byte[] row = index == null ? new byte[0] : index.value();
         Placement placed = Placement.in(row);
         Stored stored = index == null || placed == null ? decode(row) : read(placed, index);
-        file = new ChargeFile(account, charge, stored,
-                placed != null || ledger.gateway().clusterVersion() >= Gateway.VERSION_6);
+        int version = ledger.gateway().clusterVersion();
+        file = new ChargeFile(account, charge, stored, placed != null || version >= Gateway.VERSION_6,
+                version >= Gateway.VERSION_8);
         if (placement != null && !placement.isHold()) file.knownPresent = placement.payment(ids);
     }
 

@@ -26,7 +26,6 @@ import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.server.api.Notification;
-import org.payledger.testkit.KnownIssue;
 
 /**
  * A charge's label leaves an unpaid key while a second node has one of its events in hand. That node is paused before
@@ -334,7 +333,6 @@ class StripeMovesTest extends StripeScript {
 
     /** No other event of the charge comes during the pause, so nobody takes the move back. */
     @Test
-    @KnownIssue(symptom = "\\[the payments of first-\\d+\\].*\\[\"failed 0\", \"pending 500\"\\]")
     void aChargeThatReturnsAfterSuchAPauseConfirmsOnePayment() throws IOException, InterruptedException {
         boolean paused = true;
         for (int calls = 0; paused; calls++) {
@@ -348,6 +346,63 @@ class StripeMovesTest extends StripeScript {
             rig.send(race.label(race.first));
             race.pay(race.second);
             assertThat(race.states()).as("the payments of %s", race.first).containsOnlyOnce("succeeded 500");
+            assertThat(race.states()).as(race.first).containsExactly("succeeded 500", "pending 500");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void suchAPauseInAMoveToASaleThatExistsFailsNoPayment(boolean isHold, boolean byId)
+            throws IOException, InterruptedException {
+        boolean paused = true;
+        for (int calls = 0; paused; calls++) {
+            restart(true, false, RuleVersion.V0_7);
+            rig.ledger.announce(RuleVersion.V0_7.number());
+            var race = new Race(calls);
+            String target = isHold ? rig.hold(race.second, AMOUNT) : rig.payByCard(race.second, AMOUNT);
+            race.sale.relabel(byId ? Map.of("payledger_payment", target) : Map.of("payledger_key", race.second));
+            paused = rig.sendPausing(rig.account.take().getFirst(), calls, () -> {
+                assertThatCode(rig::finalizeUpgrade).doesNotThrowAnyException();
+                race.pay(race.first);
+            });
+            if (isHold) rig.capture(target, "capture", AMOUNT);
+            rig.send(race.refund());
+            assertThat(List.of(rig.available(race.first), rig.available(race.second))).as(race.first)
+                    .containsExactlyInAnyOrder(0L, 400L);
+            assertThat(rig.state(race.first)).as(race.first).isIn("succeeded 400", "pending 500");
+        }
+    }
+
+    /** Release 0.7.0 tells the second sale as it saves the move, so the first must fail. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMoveIsNotTakenBackFromASaleThatHasTheCharge(boolean isHold) throws IOException, InterruptedException {
+        Race race = cutOffOldMove(0);
+        String target = isHold ? rig.hold(race.second, AMOUNT) : rig.payByCard(race.second, AMOUNT);
+        OpenFile opened = race.open();
+        opened.file.payment = target;
+        List<Notice> notices = opened.file.send(true);
+        assertThat(opened.save()).isTrue();
+        notices.forEach(notice -> rig.background.call(new Notification(target, false, notice)::deliver).join());
+        rig.finalizeUpgrade();
+        race.pay(race.first);
+        rig.send(race.refund());
+        if (isHold) rig.capture(target, "capture", AMOUNT);
+        assertThat(rig.state(race.first)).isEqualTo("failed 0");
+        assertThat(rig.available(race.second)).isEqualTo(400);
+    }
+
+    @Test
+    void anEditThatIsPausedAcrossTheFinalizationForgetsNoUnfinishedMove() throws IOException, InterruptedException {
+        boolean paused = true;
+        for (int calls = 0; paused; calls++) {
+            Race race = cutOffOldMove(calls);
+            race.pay("third");
+            paused = rig.sendPausing(race.label("third").getFirst(), calls,
+                    () -> assertThatCode(rig::finalizeUpgrade).doesNotThrowAnyException());
+            List.of(race.first, race.second).forEach(race::pay);
+            assertThat(race.states()).as(race.first).containsOnly("pending 500");
+            assertThat(rig.state("third")).as(race.first).isEqualTo("succeeded 500");
         }
     }
 

@@ -21,6 +21,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.ledger.gateway.notices.ChargeStore.Saving;
+import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.server.healing.FakeProcessor;
 
@@ -354,22 +356,27 @@ class StripeNamesTest extends StripeScript {
         assertThat(rig.state("first")).isEqualTo("succeeded 9000");
     }
 
-    @Test
-    void aMoveThatWasSavedBeforeVersion8IsFinishedByTheNextEvent() throws IOException, InterruptedException {
+    /** Release 0.7.0 tells the target in the commit that saves the move. Until it has been told, the charge can stay. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMoveThatWasSavedBeforeVersion8IsFinishedByTheNextEvent(boolean targetWasTold)
+            throws IOException, InterruptedException {
         restart(true, false, RuleVersion.V0_7);
         rig.ledger.announce(RuleVersion.V0_7.number());
         Sale sale = rig.sale("first", 10_000).pay();
         rig.push();
         var opened = new ChargeFiles().open(rig.background, "", sale.charge.getId());
         new Naming(rig.background, opened.file).add(new PaymentName(id, false));
-        assertThat(opened.save()).isTrue();
+        List<Notice> notices = targetWasTold ? opened.file.send(true) : List.of();
+        assertThat(opened.save(opened.file.stored(), notices, false))
+                .isEqualTo(targetWasTold ? Saving.APPLIED : Saving.SAVED);
         rig.finalizeUpgrade();
         rig.pay("first", 10_000);
         sale.charge.setMetadata(Map.of("payledger_payment", id));
         sale.refund(1_000);
         rig.push();
-        expect("succeeded 9000", "contradiction");
-        assertThat(rig.state("first")).isEqualTo("failed 0");
+        expect(targetWasTold ? "succeeded 9000" : "pending 10000", "contradiction");
+        assertThat(rig.state("first")).isEqualTo(targetWasTold ? "failed 0" : "succeeded 9000");
     }
 
     @ParameterizedTest

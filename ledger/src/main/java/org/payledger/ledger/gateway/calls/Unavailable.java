@@ -20,6 +20,8 @@ public final class Unavailable extends CompletionException {
 
     private static final String OUTDATED_RESERVATION = "a forced quorum has overtaken the request's reservation";
 
+    private static final String PLANNED_BEFORE_UPGRADE = "the upgrade was finalized while the request was under way";
+
     private static final String ARCHIVED = "the request needs history that only the archive has, and ";
     private static final String SILENT = " has no leader that answers";
 
@@ -100,6 +102,15 @@ public final class Unavailable extends CompletionException {
 
     public static boolean isOutdatedReservation(Throwable failure) {
         return failure instanceof Unavailable && OUTDATED_RESERVATION.equals(failure.getMessage());
+    }
+
+    /** See {@link Reply.PlannedBeforeUpgrade}. */
+    public static Unavailable plannedBeforeUpgrade() {
+        return new Unavailable(PLANNED_BEFORE_UPGRADE, false);
+    }
+
+    public boolean wasPlannedBeforeUpgrade() {
+        return PLANNED_BEFORE_UPGRADE.equals(getMessage());
     }
 
     /** Whether the request waits for a caller to send a lost request again, which may never happen. */

@@ -213,6 +213,7 @@ public final class Notices {
             case Reply.Kept _ -> Delivery.PARKED;
             case Reply.Absent _ -> Delivery.UNKNOWN_PAYMENT;
             case Reply.Backfilling _ -> throw Unavailable.whileBackfilling();
+            case Reply.PlannedBeforeUpgrade _ -> throw Unavailable.plannedBeforeUpgrade();
             default -> throw Unavailable.expiring();
         };
     }

@@ -46,6 +46,7 @@ public final class KeyedNotices {
     }
 
     public Reply deliver(Command.DeliverByKey command) {
+        if (payments.departures.refuses(command.notice())) return new Reply.PlannedBeforeUpgrade();
         KeyHash key = KeyHash.of(sha256, command.key());
         Reply known = keyed.find(key, command.reservationTime());
         Reply uses = command.reservationTime() == 0 && isOwners(known) ? reuse.screen(key, command.notice()) : Reply.OK;

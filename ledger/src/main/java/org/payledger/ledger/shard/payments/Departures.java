@@ -29,6 +29,12 @@ public final class Departures {
         this.payments = payments;
     }
 
+    /** Whether a notice that has just arrived is a step of a move by the older rules. Its sender must plan that again. */
+    public boolean refuses(Notice notice) {
+        Charge.Move move = Notice.moveOf(notice);
+        return move != null && !move.hasGeneration() && header.follows(RuleVersion.V0_8);
+    }
+
     /** Notes the moves among the notices that a new sale has found waiting. */
     void noteAll(Recorded sale, List<Notice> waiting) {
         if (!header.follows(RuleVersion.V0_8)) return;
@@ -39,7 +45,7 @@ public final class Departures {
     }
 
     /**
-     * Applies a notice that names a sale's key, unless its charge has left that key. The reply is then {@link Reply.Kept}, as
+     * Applies a notice that names a sale's key or bears a move, unless its charge has left that sale. The reply is then {@link Reply.Kept}, as
      * for a key with no payment. A conditional departure that comes too late changes nothing, and gets {@link Reply#OK}.
      *
      * @param hasWaited whether its sender has been told that it waits, and so that the charge may leave

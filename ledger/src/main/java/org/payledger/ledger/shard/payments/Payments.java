@@ -135,7 +135,11 @@ public final class Payments {
         }
         // Nothing can take the place of an id that has no key, so an operator must hear of its notice.
         if (payment == null && id.keyPrefix() != KeyHash.NO_PREFIX && journal.hasLost(id)) return new Reply.Lost();
-        return payment == null ? cases.unknownPayment(id, notice) : apply(payment, notice, evidence);
+        if (payment == null) return cases.unknownPayment(id, notice);
+        Charge.Move move = Notice.moveOf(notice);
+        return move != null && move.isConditional()
+                ? departures.screen(payment.recorded(), notice, false, () -> apply(payment, notice, evidence))
+                : apply(payment, notice, evidence);
     }
 
     /** Whether it is a payment, or a card's hold, whose notices are about its capture. */
