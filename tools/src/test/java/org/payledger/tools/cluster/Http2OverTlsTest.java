@@ -8,17 +8,24 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.payledger.client.Tls;
 import org.payledger.client.model.NewAccount;
 
 /** The JDK's client shares no code with the server's codec. */
+@Timeout(300)
 class Http2OverTlsTest {
     private static final int PAYMENTS = 500;
+
+    /** The payments that got 503, which may have been applied. One that got 429 was not. */
+    private final Set<HttpRequest> inDoubt = ConcurrentHashMap.newKeySet();
 
     @Test
     void aStockClientGetsHttp2AndEachPaymentItsOwnAnswer(@TempDir Path dir) throws Exception {
@@ -40,21 +47,32 @@ class Http2OverTlsTest {
                             .formatted(amount)))
                     .build()).toList();
             // The client learns the protocol from its first connection.
-            stock.send(payments.getFirst(), HttpResponse.BodyHandlers.discarding());
+            untilDecided(stock, payments.getFirst()).get();
 
             List<CompletableFuture<HttpResponse<String>>> answers = payments.stream()
-                    .map(payment -> stock.sendAsync(payment, HttpResponse.BodyHandlers.ofString())).toList();
+                    .map(payment -> untilDecided(stock, payment)).toList();
 
             for (int i = 0; i < PAYMENTS; i++) {
-                HttpResponse<String> answer = answers.get(i).join();
+                HttpResponse<String> answer = answers.get(i).get();
                 assertThat(answer.version()).isEqualTo(HttpClient.Version.HTTP_2);
                 assertThat(answer.statusCode()).isEqualTo(201);
-                assertThat(answer.headers().firstValue("Idempotent-Replayed").isPresent()).isEqualTo(i == 0);
-                HttpResponse<String> replay = old.send(payments.get(i), HttpResponse.BodyHandlers.ofString());
+                if (!inDoubt.contains(payments.get(i)))
+                    assertThat(answer.headers().firstValue("Idempotent-Replayed").isPresent()).isEqualTo(i == 0);
+                HttpResponse<String> replay = untilDecided(old, payments.get(i)).get();
                 assertThat(replay.version()).isEqualTo(HttpClient.Version.HTTP_1_1);
                 assertThat(replay.body()).isEqualTo(answer.body());
             }
             assertThat(ledger.account("shop").orElseThrow().balance()).isEqualTo(PAYMENTS * (PAYMENTS + 1) / 2);
         }
+    }
+
+    /** A cold node that is short of time asks for part of a burst again. */
+    private CompletableFuture<HttpResponse<String>> untilDecided(HttpClient client, HttpRequest request) {
+        return client.sendAsync(request, HttpResponse.BodyHandlers.ofString()).thenCompose(answer -> {
+            if (answer.statusCode() == 503) inDoubt.add(request);
+            return answer.statusCode() == 429 || answer.statusCode() == 503
+                    ? untilDecided(client, request)
+                    : CompletableFuture.completedFuture(answer);
+        });
     }
 }
