@@ -74,3 +74,21 @@ but the 84 that both skipped. Both compiled 2,041 files with the linters, and Sp
 ## The modules as they are now
 
 At 4d0b018b, `.ci/run` passed in 7 min 43 s on a nearly quiet machine, with 4,823 tests and 2,078 linted files. That was one run. Beside other work, at a load average of about 100, an earlier commit took 14 min 42 s.
+
+## On a host that loses a third of its time
+
+Two runs there took over 941 s and 1,716 s, and each failed tests that had passed on a quiet machine. Each failure was repeated beside four busy loops for each core or fewer.
+
+| Test | Cause | Change |
+|---|---|---|
+| `Http2Test.unreadAnswersStayWithinTheMemory` | It waited for 200 requests to be served. A server whose socket is full reads no further, as it should, so those that were sent late never were | They go in one write. A second test reads every head and withholds the windows, and checks the memory after each of 200 |
+| `Http2Test.eachOfManyInterleaved…`, `Http2OverTlsTest` | A slow server refuses part of a burst with 429, by its rule of admission | They send that part again, and check every answer as before |
+| `NewDiskTest` | [A bug](bugs/new-disk-listens-too-soon.md) | The node is fixed |
+| `HardshipTest.aNodeThatKeepsStalling…` | A node is only compared with its neighbours, and the host's load made those look stalled too | Its nodes overlook stalls under half a second. The test's own last 0.6 s |
+| `HealerTest.anotherNode…` | The clock leapt while an answer was on its way, and then stood still | It waits for the answer first |
+| `ManyShardsTest.aNodeWithASmallHeap…` | No stall was seen. Its 500 batches each wait for 40 logs, and the node's threads were mostly in `fsync`. It took 121 to over 240 s | Each batch has a minute, and the whole has 20 |
+
+Tests of real nodes took up to eight times as long in one run as in the other, and several came within a third of their limits. So `.ci/run` now runs six at once in place of ten.
+The two longest classes of simulations began among the last, and were the only ones left at 941 s. That part now runs in reverse order. Neither change has been timed.
+
+600 s is out of reach on such a host. The linters alone are a chain of 790 s there, and the classes of real nodes add up to 7,000 s on ten JVMs, after a build of 150 s.
