@@ -11,7 +11,7 @@ import picocli.CommandLine.Option;
 
 /** The options that attach the user's own fields and reference to a write. */
 final class Metadata {
-    @Option(names = "--metadata", paramLabel = "NAME=VALUE", description = "A field of your own. May be repeated.")
+    @Option(names = "--metadata", paramLabel = "NAME=VALUE", description = "A field of your own. May be repeated. It can never be erased, so give no personal data.")
     private List<String> given = new ArrayList<>();
 
     @Option(names = "--reference", paramLabel = "TEXT", description = "What it can be found by, such as an order's number.")
