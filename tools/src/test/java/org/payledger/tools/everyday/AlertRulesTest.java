@@ -41,6 +41,13 @@ class AlertRulesTest {
     }
 
     @Test
+    void everyAlertIsInTheRunbooksTableOfSymptoms() throws IOException {
+        String runbook = Files.readString(Path.of("../docs/operating/runbook.md"));
+        assertThat(find("alert: Payledger(\\w+)")).isNotEmpty()
+                .allSatisfy(alert -> assertThat(runbook).contains("`" + alert + "`"));
+    }
+
+    @Test
     void noAlertGoesSilentWhenItsSeriesVanish() throws IOException, InterruptedException {
         Process promtool = new ProcessBuilder(Programs.find("promtool").toString(), "test", "rules",
                 "src/test/resources/alerts-test.yml").redirectErrorStream(true).start();
