@@ -75,6 +75,14 @@ public interface EventList {
     /** Names the list's positions and metrics. */
     String name();
 
+    /** The API that it is read from. */
+    Remote remote();
+
+    /** Names that API. Lists that share one also share its {@code Retry-After}. */
+    default String processor() {
+        return name();
+    }
+
     /** The least time to wait before asking again, once a pass has caught up. */
     Duration pause();
 

@@ -68,6 +68,7 @@ final class Pass implements Runnable {
     private final Bookmark bookmark;
     private final Losses losses;
     private final Trail trail;
+    private final RetryAfter retryAfter;
     private final Revisits revisits = new Revisits();
     private final Stragglers stragglers;
     private final Counter events;
@@ -100,6 +101,7 @@ final class Pass implements Runnable {
         String register = "healing/" + list.name() + "/" + plan.name;
         bookmark = new Bookmark(register, host.ledger());
         trail = new Trail(register + "/trail", host, plan.backfillSeconds);
+        retryAfter = new RetryAfter(list, host);
         stragglers = new Stragglers(host, revisits);
         readingSince = Moment.now(host.clock());
         rereadQuiet = readingSince;
@@ -178,6 +180,7 @@ final class Pass implements Runnable {
             failure = null;
             return due || revisited;
         } catch (ExecutionException | RuntimeException e) {
+            retryAfter.save();
             failures.increment();
             Moment now = Moment.now(host.clock());
             failing = failing == null
@@ -221,6 +224,7 @@ final class Pass implements Runnable {
 
     private void resume() throws InterruptedException, ExecutionException {
         if (list.isRememberedByFirstShard() && !plan.undeliveredOnly) listAccountsLostInRestore();
+        retryAfter.obeySaved();
         trail.load();
         Position position = bookmark.load();
         long first = now() - plan.backfillSeconds;

@@ -32,12 +32,13 @@ public final class Remote implements AutoCloseable {
     /** @param date the processor's own time, if it says */
     public record Answer(byte[] body, @Nullable Instant date) {}
 
+    final Throttle throttle;
+
     private final HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1)
             .connectTimeout(TIMEOUT).build();
     private final String base;
     private final String host;
     private volatile @Nullable String apiKey;
-    private final Throttle throttle;
     private final Duration timeout;
 
     /** @param spacing the least time between two requests */

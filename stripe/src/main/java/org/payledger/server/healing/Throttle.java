@@ -10,13 +10,14 @@ final class Throttle {
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final long FIRST_PENALTY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long MAX_PENALTY_NANOS = TimeUnit.SECONDS.toNanos(5);
-    private static final Duration MAX_RETRY_AFTER = Duration.ofMinutes(10);
+    static final Duration MAX_RETRY_AFTER = Duration.ofMinutes(10);
 
     private final ReentrantLock queue = new ReentrantLock(true);
     private final long spacingNanos;
     private long penaltyNanos;
     private long nextNanos = System.nanoTime();
     private long refusedNanos = nextNanos - MAX_PENALTY_NANOS;
+    private long askedUntilNanos = nextNanos;
 
     Throttle(Duration spacing) {
         spacingNanos = spacing.toNanos();
@@ -50,6 +51,18 @@ final class Throttle {
         }
         long asked = Math.clamp(TimeUnit.NANOSECONDS.convert(retryAfter), 0, MAX_RETRY_AFTER.toNanos());
         nextNanos = now + Math.max(nextNanos - now, Math.max(asked, penaltyNanos));
+        askedUntilNanos = now + Math.max(askedUntilNanos - now, asked);
+    }
+
+    /** What is left of the wait that the processor has asked this node for. */
+    synchronized Duration askedWait() {
+        return Duration.ofNanos(Math.max(0, askedUntilNanos - System.nanoTime()));
+    }
+
+    /** For a wait that it has asked another node for. */
+    synchronized void holdFor(Duration wait) {
+        long now = System.nanoTime();
+        nextNanos = now + Math.max(nextNanos - now, wait.toNanos());
     }
 
     /** Returns how long the turn is still away, or 0 if it was taken. */

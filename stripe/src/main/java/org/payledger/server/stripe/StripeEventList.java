@@ -46,6 +46,16 @@ class StripeEventList implements EventList {
 
     @Override
     public String name() {
+        return processor();
+    }
+
+    @Override
+    public final Remote remote() {
+        return api;
+    }
+
+    @Override
+    public final String processor() {
         return "stripe";
     }
 

@@ -110,10 +110,14 @@ class HealerTest {
     }
 
     private Healer healer(MeterRegistry registry, boolean leads) {
-        return new Healer(new NativeEventList(remote, NotificationFilter.NONE, loop),
+        return healer(remote, 0, registry, leads);
+    }
+
+    private Healer healer(Remote api, long secondsAhead, MeterRegistry registry, boolean leads) {
+        return new Healer(new NativeEventList(api, NotificationFilter.NONE, loop),
                 new HealingConfig(null, null, 10, 100, 200, 4),
                 new Healer.Host(new BackgroundGateway(ledger.gateway(loop), loop), () -> leads,
-                        () -> Instant.ofEpochSecond(now.get()), registry));
+                        () -> Instant.ofEpochSecond(now.get() + secondsAhead), registry));
     }
 
     private static double total(MeterRegistry registry, String counter) {
@@ -338,6 +342,24 @@ class HealerTest {
             assertThatThrownBy(() -> api.get("/").join()).hasMessageContaining("answered " + status);
             assertThatThrownBy(() -> api.get("/").join()).hasMessageContaining("held to its rate limit");
             assertThat(busy.requests).hasValue(1);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, true", "700, false", "-86400, false"})
+    void theNextLeaderObeysRetryAfterForAsLongAsItCanHold(long secondsLater, boolean holds) throws Exception {
+        processor.retryAfter = "600";
+        refusals.set(Integer.MAX_VALUE);
+        var first = new SimpleMeterRegistry();
+        try (var _ = healer(first, true)) {
+            await(() -> hasFailed(first));
+        }
+        var second = new SimpleMeterRegistry();
+        try (var own = new FakeProcessor(_ -> "{\"data\":[],\"next_cursor\":null}");
+                var api = new Remote(own.url(), FakeProcessor.API_KEY, Duration.ZERO);
+                var _ = healer(api, secondsLater, second, true)) {
+            await(() -> own.requests.get() > 0 || hasFailed(second));
+            assertThat(own.requests.get() == 0).as("whether it waits").isEqualTo(holds);
         }
     }
 
