@@ -77,7 +77,7 @@ At 4d0b018b, `.ci/run` passed in 7 min 43 s on a nearly quiet machine, with 4,82
 
 ## On a host that loses a third of its time
 
-Two runs there took over 941 s and 1,716 s, and each failed tests that had passed on a quiet machine. Each failure was repeated beside four busy loops for each core or fewer.
+Two runs there took over 941 s and 1,727 s, and each failed tests that had passed on a quiet machine. Each failure was repeated beside four busy loops for each core or fewer.
 
 | Test | Cause | Change |
 |---|---|---|
