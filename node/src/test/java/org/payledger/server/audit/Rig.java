@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
@@ -97,22 +98,21 @@ final class Rig implements AutoCloseable {
         @Override
         public CompletableFuture<Boolean> viewAt(int shard, long timeMicros, Consumer<StoreView> receiver) {
             if (refusals.getAndDecrement() > 0) return CompletableFuture.failedFuture(new Unchecked("it is behind"));
-            CompletableFuture<Boolean> taken = new CompletableFuture<>();
             synchronized (ledger) {
-                boolean armed = ledger.replica(shard, number).cutAt(timeMicros, () -> {
-                    receiver.accept(stores.get(shard).view());
-                    taken.complete(true);
-                });
-                if (armed) tickUntil(taken);
-                return CompletableFuture.completedFuture(armed);
+                return CompletableFuture.completedFuture(ledger.replica(shard, number).cutAt(timeMicros,
+                        () -> receiver.accept(stores.get(shard).view())));
             }
         }
 
-        /** Stands in for the janitor, which keeps an idle shard's clock moving. */
-        private void tickUntil(CompletableFuture<?> done) {
-            loop.schedule(() -> {
-                if (!done.isDone()) gateway.snapshot().thenRun(() -> tickUntil(done));
-            }, 20, TimeUnit.MILLISECONDS);
+        /**
+         * Stands in for the janitor, which keeps an idle shard's clock moving. It waits until a view is read, so that however slow
+         * this machine is, no replica hears of the view's time too late.
+         */
+        private void tickPast(int shard, long timeMicros) {
+            while (ask(caller -> caller.status(shard)).join().clock() <= timeMicros) {
+                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20));
+                ask(Gateway::snapshot).join();
+            }
         }
 
         @Override
@@ -143,6 +143,7 @@ final class Rig implements AutoCloseable {
         @Override
         public CompletableFuture<byte[]> call(int node, Service service, Lane lane, byte[] request, long timeout) {
             if (nodes.get(node).down) return CompletableFuture.failedFuture(new IllegalStateException("no answer"));
+            if (Peers.QUESTIONS.decode(request) instanceof Question.Rows rows) tickPast(rows.shard(), rows.time());
             CompletableFuture<byte[]> answer = new CompletableFuture<>();
             nodes.get(node).handler.handle(number, request, new Responder() {
                 @Override
