@@ -86,6 +86,7 @@ Two runs there took over 941 s and 1,727 s, and each failed tests that had passe
 | `NewDiskTest` | [A bug](bugs/new-disk-listens-too-soon.md) | The node is fixed |
 | `HardshipTest.aNodeThatKeepsStalling…` | A node is only compared with its neighbours, and the host's load made those look stalled too | Its nodes overlook stalls under half a second. The test's own last 0.6 s |
 | `HealerTest.anotherNode…` | The clock leapt while an answer was on its way, and then stood still | It waits for the answer first |
+| Two of `ReplicaComparisonTest` | They took each step to succeed. One is repeated if a replica hears of its time over 50 ms late | The rig moves the clock only once a view is read |
 | `ManyShardsTest.aNodeWithASmallHeap…` | No stall was seen. Its 500 batches each wait for 40 logs, and three thread dumps showed the stores' workers mostly in `fsync`. It took 121 to over 240 s | Each batch has a minute, and the whole has 20 |
 
 Tests of real nodes took up to eight times as long in one run as in the other, and several came within a third of their limits. So `.ci/run` now runs six at once in place of ten.
