@@ -151,7 +151,7 @@ public final class LastState {
                 warn.accept(e.getMessage() + ", so the copy ends before it");
             }
             replay.requireLeadersState();
-            replay.store.checkpoint(replay.mark().index(), into).join();
+            replay.checkpoint(into);
             return new Rebuilt(replay.mark(), replay.shard.clock());
         }
     }

@@ -37,7 +37,7 @@ public record LiveCopy(ShardArchive archive, LedgerRules rules, SlotMap genesis,
                 }
             }
             replay.requireLeadersState();
-            replay.store.checkpoint(replay.mark().index(), checkpoint).join();
+            replay.checkpoint(checkpoint);
             replay.checked.saveIn(checkpoint);
             return replay.mark();
         }

@@ -14,7 +14,9 @@ import org.payledger.consensus.LogMark;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.shard.Shard;
+import org.payledger.ledger.store.Integrity;
 import org.payledger.server.host.log.Batch;
+import org.payledger.server.host.log.UnvouchedWrites;
 import org.payledger.server.objects.BadObject;
 import org.payledger.storage.DurableStore;
 import org.payledger.storage.Storage;
@@ -37,6 +39,7 @@ final class Replay implements AutoCloseable {
     private final Path work;
     private final LongConsumer copied;
     private final NavigableMap<Long, Long> digests = new TreeMap<>();
+    private final UnvouchedWrites unvouched = new UnvouchedWrites();
     private LogMark mark;
     private long nextChunk;
     private boolean differs;
@@ -64,6 +67,8 @@ final class Replay implements AutoCloseable {
             Disk.deleteTree(files);
             shard = new Shard(archive.shard(), workshop.rules(), workshop.genesis(), store);
             if (manifest != null && shard.clock() != from.timeMicros()) throw shared.damaged(manifest);
+            // An archived checkpoint does not say whether its writes were vouched for, but the log after it does.
+            unvouched.restored(shard.clock(), shard.digest(), manifest != null);
         } catch (IOException | RuntimeException e) {
             store.close();
             throw e;
@@ -131,6 +136,11 @@ final class Replay implements AutoCloseable {
         }
     }
 
+    /** Writes the state as a replica's checkpoint, which has no proof. It blocks. */
+    void checkpoint(Path into) {
+        store.checkpoint(mark.index(), into, Integrity.Handover.NEVER, unvouched.exist()).join();
+    }
+
     @Override
     public void close() throws IOException {
         store.close();
@@ -142,6 +152,9 @@ final class Replay implements AutoCloseable {
         if (digests.size() > DIGESTS) digests.pollFirstEntry();
         Long own = digests.get(batch.digestTime());
         if (own != null) differs = own != batch.digest();
+        if (own != null && !differs) unvouched.vouchedFor(batch.vouchedTime());
+        long outcomes = shard.outcomes();
         batch.replayOn(shard);
+        unvouched.applied(shard.clock(), shard.digest(), shard.outcomes() != outcomes);
     }
 }

@@ -127,9 +127,13 @@ abstract class DivergenceScript {
     }
 
     <T> CompletableFuture<T> start(Function<Gateway, CompletableFuture<T>> call) {
+        return start(leader, call);
+    }
+
+    <T> CompletableFuture<T> start(int via, Function<Gateway, CompletableFuture<T>> call) {
         var gateway = new CompletableFuture<Gateway>();
         CompletableFuture<T> answer = gateway.thenCompose(call);
-        requireNonNull(cluster.up(leader)).enter(cluster.scheduler.random(), gateway::complete);
+        requireNonNull(cluster.up(via)).enter(cluster.scheduler.random(), gateway::complete);
         return answer;
     }
 }

@@ -3,6 +3,7 @@ package org.payledger.tools.simulation;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,8 @@ import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.Table;
+import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.shipping.CopyRequest;
 
 /** Requests that need a wrong row arrive just as its replica begins to serve as the sole source. */
 final class UntriedRowsTest extends DivergenceScript {
@@ -108,6 +111,37 @@ final class UntriedRowsTest extends DivergenceScript {
         assertUnanswered(bobPays("again", 400));
         assertUnanswered(gateway -> gateway.account("ann"));
         assertThat(host(leader).fitness().problem()).contains("refuses all requests");
+    }
+
+    @Test
+    void norIsItAcknowledgedByASurvivorThatFetchesItFromTheArchive() throws IOException {
+        keepBobsSpentBalance();
+        copyFromTheLeader(followers.getFirst());
+        var changed = requireNonNull(cluster.up(leader)).change(map -> map.withArchive(Bucket.SETTINGS));
+        cluster.demand("an archived checkpoint", () -> !cluster.bucket.store.namesWith(".manifest").isEmpty());
+        cluster.scheduler.runFor(Duration.ofSeconds(10));
+        int survivor = followers.getLast();
+        cluster.machine(survivor).kill();
+        assertUnanswered(bobPays("again", 400));
+        cluster.scheduler.runFor(Duration.ofSeconds(10));
+        List<Integer> twins = List.of(leader, followers.getFirst());
+        twins.forEach(node -> cluster.machine(node).kill());
+        cluster.lostWrites = true;
+        cluster.start(survivor);
+        cluster.scheduler.runFor(Duration.ofSeconds(10));
+        ClusterMap map = cluster.map();
+        assertThat(changed).isCompleted();
+        cluster.diary.rebuiltFromArchive.add(0);
+        cluster.invariants.excuse(survivor, Invariants.Excuse.ROTTEN);
+        new CopyRequest(NodeProcess.directoryOn(cluster.machine(survivor).disk()), 0).make(map,
+                Cluster.naming(map, null));
+        cluster.scheduler.runFor(Duration.ofSeconds(20));
+        cluster.requestForce(survivor, 0, twins, map, Cluster.naming(map, null));
+        cluster.demand("the forcing", () -> host(survivor).replica().status().forcedQuorums() > 0);
+        cluster.scheduler.runFor(Duration.ofSeconds(20));
+        assertThat(answersOf(List.of(start(survivor, bobPays("again", 400))))).as("the payments from an empty account")
+                .noneMatch(Outcome.Applied.class::isInstance);
+        assertThat(host(survivor).fitness().problem()).contains("refuses all requests");
     }
 
     @Test

@@ -6,7 +6,7 @@ package org.payledger.server.host.log;
  *
  * <p>An outcome counts as unvouched from the moment it is applied until there is word to the contrary, so a lost message or a crash can
  * only make a replica more careful. Only the leader hears that word, and each of its {@linkplain Batch entries} passes it on. A checkpoint says
- * whether it holds such an outcome. All times are the shard's after an entry, and rise with each. It belongs to the replica's loop.
+ * whether it holds such an outcome. All times are the shard's after an entry, and rise with each. It belongs to the thread that applies the log.
  */
 public final class UnvouchedWrites {
     /** Of the latest entry that made an outcome and was not rehearsed here. */
