@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -52,6 +53,8 @@ final class Invariants {
     boolean hasWrongRows;
     /** Set by a test that gives a sound replica a finding, which costs it its proof. */
     boolean hasFalseFindings;
+    /** Set by a test that cuts the nodes off from history that they have yet to fetch. No whole state can be read meanwhile. */
+    BooleanSupplier isHistoryOutOfReach = () -> false;
 
     private final Cluster cluster;
     private final Diary diary;
@@ -259,7 +262,7 @@ final class Invariants {
         } catch (DamagedStore damage) {
             if (!mayBeRotten(node.id)) throw damage;
         } catch (UncheckedIOException failure) {
-            if (!excusesOf(node.id).contains(Excuse.DISK_ERRORS)) throw failure;
+            if (!excusesOf(node.id).contains(Excuse.DISK_ERRORS) && !isHistoryOutOfReach.getAsBoolean()) throw failure;
         } catch (CancellationException _) {
             // The store was closed meanwhile.
         }

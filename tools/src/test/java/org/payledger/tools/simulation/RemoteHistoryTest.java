@@ -51,6 +51,7 @@ final class RemoteHistoryTest {
                     return directory;
                 });
         source = new RestoreSource(restored, old.store);
+        restored.invariants.isHistoryOutOfReach = () -> source.isDown;
         for (int id : restored.ids()) {
             restored.machine(id).shiftClock(Duration.ofNanos(old.cluster.scheduler.nowNanos()));
             restored.start(id);
@@ -69,8 +70,6 @@ final class RemoteHistoryTest {
     @Test
     void anOldKeyWaitsForASourceThatIsDownAndNeverPaysAgain() {
         deposit("first");
-        // The comparison of whole states cannot read them meanwhile.
-        restored.ids().forEach(id -> restored.invariants.excuse(id, Invariants.Excuse.DISK_ERRORS));
         source.isDown = true;
         assertThat(deposit("new").replayed()).isFalse();
         var ofOldKey = new CompletableFuture<Reply>();
@@ -140,7 +139,6 @@ final class RemoteHistoryTest {
 
     private void assertNewKeysGoOnAfterARestartWithoutTheSource() {
         deposit("first");
-        restored.ids().forEach(id -> restored.invariants.excuse(id, Invariants.Excuse.DISK_ERRORS));
         source.isDown = true;
         assertThat(deposit("new").replayed()).isFalse();
         restored.ids().forEach(id -> restored.machine(id).kill());
@@ -170,6 +168,11 @@ final class RemoteHistoryTest {
             assertThat(deposit("deposit-" + deposit).replayed()).isTrue();
         assertThat(callers.await(new ReadAccount("ann", null)).as(Views.Account.class).balance())
                 .isEqualTo(DEPOSITS + newDeposits);
+        restored.diary.reached.remove(Rare.STATES_COMPARED);
+        restored.demand("a comparison of whole states", () -> {
+            restored.invariants.compareAll();
+            return restored.diary.reached.contains(Rare.STATES_COMPARED);
+        });
     }
 
     private Reply deposit(String key) {

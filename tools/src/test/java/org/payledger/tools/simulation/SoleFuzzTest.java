@@ -25,7 +25,8 @@ import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.Table;
 
 /**
- * Requests that need a wrong row arrive at random while its replica becomes the sole source. Each must get the right answer or none.
+ * Requests that need a wrong row arrive at random while its replica becomes the sole source. Each must get the right answer or none,
+ * and the shard must then serve its sound rows, or have stopped for a documented reason.
  * {@code -Dfuzz.seeds=N} runs the first N seeds.
  */
 final class SoleFuzzTest {
@@ -39,7 +40,7 @@ final class SoleFuzzTest {
 
     static IntStream seeds() {
         Integer count = Integer.getInteger("fuzz.seeds");
-        return count == null ? IntStream.of(3, 4, 10, 32, 66, 77) : IntStream.rangeClosed(1, count);
+        return count == null ? IntStream.of(3, 4, 10, 12, 16, 23, 32, 66, 77) : IntStream.rangeClosed(1, count);
     }
 
     @ParameterizedTest
@@ -49,7 +50,12 @@ final class SoleFuzzTest {
         try {
             run.spoil();
             run.askThroughTheChange();
+            boolean serves = run.answersFromASoundRow();
             assertThat(run.wrong).as("the wrong answers with %s and %s", run.fault, run.way).isEmpty();
+            assertThat(serves || run.hasStoppedForAReason())
+                    .as("an answer from a sound row with %s and %s, where the problem is: %s", run.fault, run.way,
+                            run.problem())
+                    .isTrue();
         } finally {
             run.close();
         }
@@ -112,6 +118,27 @@ final class SoleFuzzTest {
                         .runFor(Duration.ofNanos(random.nextInt(random.nextBoolean() ? 2_000_000 : 400_000_000)));
             }
             cluster.scheduler.runFor(Duration.ofSeconds(15));
+        }
+
+        boolean answersFromASoundRow() {
+            int before = right;
+            askBalance("ann", 501);
+            cluster.scheduler.runFor(Duration.ofSeconds(15));
+            return right > before;
+        }
+
+        /**
+         * A write that is in flight as the second source goes may use the wrong row, which stops the shard. A forced survivor has no
+         * such write. The other stop is a known issue: a leader has mended a row in its memory, and its only follower has not.
+         */
+        boolean hasStoppedForAReason() {
+            if (problem().contains("refuses all requests")) return writes && way != Way.FORCED;
+            return fault == Fault.MISSING_ACCOUNT && way == Way.THIRD_DIES
+                    && problem().contains("has refused a request because another");
+        }
+
+        String problem() {
+            return cluster.leadersOf(0).stream().map(node -> host(node).fitness().problem()).toList().toString();
         }
 
         private void force() {
