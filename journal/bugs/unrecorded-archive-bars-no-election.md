@@ -1,16 +1,28 @@
-# An archive with no recorded identity bars no election while it is down
+# An archive with no recorded identity barred no election while it was down
 
-**Open.** It was found by seed 47 of the losses, on a commit between 0.7.0 and 15f05813. The rule that causes it is the same in 0.7.0.
+**Found by** seed 47 of the losses, on a commit between 0.7.0 and 15f05813. The rule that caused it is the same in 0.7.0.
 
-**How it shows.** Two shards are ordered together on one node, which dies when only shard 0 has obeyed. The lost nodes return during an outage of the archive, and elect a leader of shard 1 despite its claim there.
-Shard 1 remembers an earlier forced quorum that shard 0 now lacks, so shard 0 rightly refuses to mend and raises `stranded_slots`. Six seconds later shard 1's nodes read the claim and stop.
-Every order is then rightly declined, with advice to restore. No answer is wrong.
+**How it showed.** Two shards were forced together on one node, which died when only shard 0 had obeyed. The lost nodes returned during an outage of the archive, and elected a leader of shard 1 despite its fence there.
+Shard 0 was then stranded, and only a restore helped.
 
-**Cause.** `Arbitration.mayDoWithout` lets an election go on without an archive whose identity the map lacks, since that may never have been begun. Here it held logs and claims, but the first loss had come
-before shard 0 recorded the identity. `cluster archive` records it at once, so only an archive that came with the map, as from `init` or `restore`, has that gap.
+It could also spend money twice, as a script later showed. A node that had been replaced was forced from the archive, and paid out a balance. All three lost nodes returned, reached neither it nor the archive, and paid that balance out again.
+Two lost nodes out of three did not, since after a crash they must hear from the third.
+
+**Cause.** `Arbitration.mayDoWithout` let an election go on without an archive whose identity the map lacked, since that may never have been begun. Here it held logs and fences, but the loss had come
+before shard 0 recorded the identity. `cluster archive` and a takeover record it at once, so the gap was in an archive that came from `init`, from `restore --copy` or from before version 7.
+
+**Fix.** Only a shard's first election may do without such an archive, that is, while the candidate's log holds nothing but its founding. Every later one waits, as it does for a recorded archive.
+
+| Other option | Why not |
+|---|---|
+| Record the identity before a force request may fence | The survivor cannot write to the maps of the lost nodes, and those are what count |
+| Refuse to force through an unrecorded archive | The operator would give `--archive none`, and lose what only the archive holds |
+| Make the first election wait too | A new cluster could not start while its archive is down, nor be given another |
+
+**Cost.** A new cluster whose archive is wrongly set stays down after its first full stop, until `skip-archive`. The status says so.
+
+**What is left.** Nodes that have no identity in their map take a bare mount point for an archive that has yet to be begun, and find no fence there. Nothing that they hold tells the two apart. The fault model says so.
 
 **A wrong guess.** The stranding seemed not to be listed. It was raised at 62.5 s of the seed, but the list needs every shard, and the judge accepts a stranding only while each has a leader. The judge was left as it is.
 
-**What might fix it.** Such an election could wait too, if its shard has ever served. A new cluster whose archive is wrongly set would then stay down after its first restart, until `skip-archive`. This was not tried.
-
-**Test.** `UnrecordedArchiveTest.theLostNodesWaitForAnArchiveThatHoldsAClaim`, which is expected to fail.
+**Tests.** `UnrecordedArchiveTest`.

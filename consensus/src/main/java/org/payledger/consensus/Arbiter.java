@@ -54,8 +54,10 @@ public interface Arbiter {
     /**
      * Why this node's replica must not be elected without a sure majority, as part of a sentence for an operator. It does not
      * fail: a record that cannot be read is an objection.
+     *
+     * @param isFirst whether the replica's log has nothing from any leader
      */
-    default CompletableFuture<Optional<String>> objectionToElecting(int group, History history) {
+    default CompletableFuture<Optional<String>> objectionToElecting(int group, History history, boolean isFirst) {
         return CompletableFuture.completedFuture(Optional.empty());
     }
 

@@ -83,13 +83,14 @@ final class Lookout {
         askAt = now + site.timing().solitude() / 2;
         int generation = site.freshnessMarker().generation();
         List<Integer> asked = isBrief ? List.of() : audience(run);
+        boolean isFirst = raft.log().last().isFounding();
         Map<Integer, Lineage> found = new TreeMap<>();
         CompletableFuture<?> answers = CompletableFuture.allOf(asked.stream()
                 .map(node -> site.ask(node, new Request.Compare())
                         .thenAccept(answer -> found.put(node, Wire.LINEAGES.read(new Decoder(answer)))))
                 .toArray(CompletableFuture<?>[]::new)).exceptionally(_ -> null);
         answers.thenCompose(
-                _ -> site.roster().arbiter().objectionToElecting(site.group(), historyOf(run.lineage)))
+                _ -> site.roster().arbiter().objectionToElecting(site.group(), historyOf(run.lineage), isFirst))
                 .thenAcceptAsync(objected -> run.handle(() -> {
                     asking = false;
                     objection = objected.orElse(bars.contains(Bar.ADOPTED) ? ADOPTED : null);

@@ -87,7 +87,7 @@ final class Cluster {
         this(simulation, plan, diary, emptyMap(plan, simulation.scheduler().random()), NodeProcess.Origin.NOTHING);
     }
 
-    /** @param first a map of which only the format, rules and slots are used */
+    /** @param first a map of which only the format, rules, slots and archive are used */
     Cluster(Simulation simulation, Plan plan, Diary diary, ClusterMap first, NodeProcess.Origin origin) {
         this.simulation = simulation;
         wasRecovered = !origin.equals(NodeProcess.Origin.NOTHING);
@@ -101,7 +101,7 @@ final class Cluster {
         bucket = new Bucket(scheduler);
         ClusterMap map = new ClusterMap(first.format(), "simulated " + random.nextInt(), 1, plan.replicas(),
                 first.rules(), first.genesis(),
-                first.slots(), null, List.of(), first.placements());
+                first.slots(), null, List.of(), first.placements(), first.archive(), null);
         if (plan.stretched() && map.clusterVersion() >= Gateway.VERSION_8)
             map = map.withRegions(IntStream.range(0, plan.zones()).mapToObj(Cluster::zone).toList());
         for (int id = 0; id < plan.nodes(); id++)
@@ -112,7 +112,7 @@ final class Cluster {
             install(id, map, origin);
     }
 
-    private static ClusterMap emptyMap(Plan plan, RandomGenerator random) {
+    static ClusterMap emptyMap(Plan plan, RandomGenerator random) {
         Duration window = plan.shortKeys() ? KeyExpiry.WINDOW : Duration.ofDays(1);
         Duration retention = plan.shortKeys() ? KeyExpiry.RETENTION : Duration.ofDays(30);
         var rules = new LedgerRules(random.nextLong(), window.toNanos() / 1000, retention.toNanos() / 1000,

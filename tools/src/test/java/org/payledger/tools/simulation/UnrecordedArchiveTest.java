@@ -3,17 +3,19 @@ package org.payledger.tools.simulation;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.shipping.ArchiveTerms;
-import org.payledger.testkit.KnownIssue;
+import org.payledger.simulator.Simulation;
+import org.payledger.tools.chaos.history.Operation.Transfer;
 
 /** As {@link PartedFencesTest}, but the nodes are lost before the cluster map has recorded the archive's identity. */
 final class UnrecordedArchiveTest {
     @Test
-    @KnownIssue(symptom = "the leaders of the fenced shard.*Expecting empty")
     void theLostNodesWaitForAnArchiveThatHoldsAFence() {
         try (var archive = new ArchiveScript(Plan.calm(3, 3, 2))) {
             Script script = archive.script;
@@ -37,6 +39,59 @@ final class UnrecordedArchiveTest {
 
             assertThat(cluster.leadersOf(other)).as("the leaders of the fenced shard").isEmpty();
         }
+    }
+
+    /** Only the leader reaches the archive at first, so the log is there, but no majority has seen it. */
+    @Test
+    void lostNodesThatReachNeitherTheArchiveNorTheSurvivorDoNotPayBesideIt() throws IOException {
+        try (var archive = new ArchiveScript(Plan.calm())) {
+            Script script = archive.script;
+            Cluster cluster = archive.cluster;
+            IntStream.range(0, 4).forEach(id -> archive.bucket.failing.put(id, 1.0));
+            script.kill(2);
+            script.add(0, 3, 2);
+            script.awaitWell();
+            archive.bucket.failing.remove(cluster.leadersOf(0).getFirst());
+            archive.depositAndShip();
+            assertThat(requireNonNull(cluster.map().archive()).identity()).isNull();
+            script.kill(0, 1, 3);
+            List.of(0, 1, 3).forEach(id -> archive.bucket.failing.put(id, 1.0));
+            archive.bucket.failing.remove(2);
+            script.start(2);
+            archive.ask(2, 0);
+            script.forceWithMap(2, 0);
+            assertThat(script.callers.await(withdrawal("here")).succeeded()).isTrue();
+
+            cluster.isolate(2);
+            script.start(0, 1, 3);
+            script.runFor(30);
+            var there = script.callers.once(0, withdrawal("there"));
+            script.runFor(30);
+
+            assertThat(there.join().succeeded()).as("a second payment of the same money").isFalse();
+            assertThat(cluster.leadersOf(0)).containsExactly(2);
+            assertThat(List.of(0, 1, 3)).anyMatch(id -> script.problem(id, 0).contains("skip-archive"));
+        }
+    }
+
+    @Test
+    void aNewClusterDoesNotWaitForAnArchiveThatItHasYetToBegin() {
+        var simulation = new Simulation(1);
+        try (var diary = new Diary(simulation.scheduler(), _ -> {})) {
+            ClusterMap first = Cluster.emptyMap(Plan.calm(), simulation.scheduler().random())
+                    .withArchive(Bucket.SETTINGS);
+            var cluster = new Cluster(simulation, Plan.calm(), diary, first, NodeProcess.Origin.NOTHING);
+            cluster.ids().forEach(id -> cluster.bucket.failing.put(id, 1.0));
+
+            cluster.ids().forEach(cluster::start);
+
+            assertThat(cluster.await(() -> !cluster.leadersOf(0).isEmpty(), Duration.ofSeconds(30))).isTrue();
+            assertThat(cluster.map().archive()).isNotNull();
+        }
+    }
+
+    private static Transfer withdrawal(String key) {
+        return new Transfer(key, "ann", "funding:USD", 1, "USD");
     }
 
     private static List<Integer> unforced(Cluster cluster) {
