@@ -9,9 +9,17 @@ public final class Checks {
 
     private Checks() {}
 
-    /** A broken invariant stops the replica before it can store or say anything wrong. */
+    /**
+     * A broken invariant stops the replica before it can store or say anything wrong. Every replica would stop at the same entry, so
+     * no input, no older release's data and no lost write may be able to break one.
+     */
     public static void invariant(boolean holds, String rule, Object subject) {
         if (!holds) throw new IllegalStateException("broken invariant: " + rule + ": " + subject);
+    }
+
+    /** The same for a number, which is made into an object only if the rule is broken. */
+    public static void invariant(boolean holds, String rule, long subject) {
+        if (!holds) invariant(false, rule, String.valueOf(subject));
     }
 
     static void require(boolean holds, String rule) {

@@ -14,6 +14,7 @@ import org.payledger.codec.Exacts;
 import org.payledger.codec.MalformedException;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.AccountStatus;
+import org.payledger.ledger.model.Checks;
 import org.payledger.ledger.model.PayoutTerms;
 import org.payledger.ledger.protocol.Counters;
 import org.payledger.ledger.protocol.Home;
@@ -265,6 +266,8 @@ public final class Account {
 
     /** Brings the row after its key up to date. */
     void storeInPlace() {
+        Checks.invariant(storedLength > NUMBERS_BYTES && bytes[keyLength] == ShortAccountRow.MARK,
+                "only a short row changes in place", this);
         writeEntries(bytes, keyLength + storedLength);
         noteStored();
     }
@@ -318,6 +321,16 @@ public final class Account {
         sums.setDifference(SCRATCH, CREDITS, PENDING);
         sums.addDifference(SCRATCH, RELEASED, UNDONE);
         sums.write(out, SCRATCH, SCRATCH);
+    }
+
+    /** Checks what holds for the rows of every release, also after a forced quorum. */
+    void checkBeforeStoring(long endOfJournal) {
+        Checks.invariant(storedPosition <= lastPosition && lastPosition <= endOfJournal,
+                "an account's last entry moves forward within the journal", this);
+        Checks.invariant(sums.signum(CREDITS) >= 0 && sums.signum(DEBITS) >= 0,
+                "credits and debits are never negative", this);
+        Checks.invariant(!atHome || (activeLinks >= 0 && activeLinks <= links),
+                "a home's active sub-accounts are among its sub-accounts", this);
     }
 
     boolean isStoredAs(byte[] row, int length) {
@@ -402,6 +415,7 @@ public final class Account {
     }
 
     public void setTerms(PayoutTerms next) {
+        Checks.invariant(kind == AccountKind.MERCHANT, "only a merchant is given payout terms", this);
         setHome(home().with(next.orNull()));
     }
 

@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Encoder;
 import org.payledger.codec.Exact;
+import org.payledger.ledger.model.Checks;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.protocol.Query;
@@ -44,6 +45,8 @@ public final class History {
 
     /** Makes an entry the account's latest. Its amount is already in the account's sums. */
     void extend(Account account, long position, long time) {
+        Checks.invariant(account.unmarked >= 0 && account.unmarked < ENTRIES_PER_MARK, "no mark is passed over",
+                account);
         account.lastPosition = position;
         account.lastTime = time;
         account.touched = true;

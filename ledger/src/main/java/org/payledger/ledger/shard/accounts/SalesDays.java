@@ -12,6 +12,7 @@ import org.payledger.codec.Encoder;
 import org.payledger.codec.Exact;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.Checks;
 import org.payledger.ledger.model.Leg;
 import org.payledger.ledger.model.PayoutTerms;
 import org.payledger.ledger.model.Recorded;
@@ -67,6 +68,7 @@ public final class SalesDays {
 
     /** Called in the first log entry of cluster version 8, before its clock moves, if the shard has earlier records. */
     public void noteUpgrade() {
+        Checks.invariant(!header.follows(RuleVersion.V0_8), "sales begin to count only once", since);
         since = header.clock + 1;
         store.put(Table.REGISTERS, RowKeys.SALES_SINCE, TIMES.encode(since));
     }
@@ -126,7 +128,9 @@ public final class SalesDays {
         long day = PayoutTerms.dayOf(time);
         byte[] place = key(merchant.key(), day);
         Day row = rows.get(place);
-        if (row != null && row.day == day)
+        if (row == null) return;
+        Checks.invariant(row.day % KEPT_DAYS == day % KEPT_DAYS, "a day of sales lies in its own place", merchant);
+        if (row.day == day)
             rows.put(place, new Day(day, row.earnedBefore, row.correction.add(Exact.valueOf(amount))));
     }
 
