@@ -12,7 +12,7 @@ Balances and replays were right.
 to where the map has them (`StraySlots`). `verify` leaves the keys unchecked, and exits 3, until every shard agrees with the map.
 
 **Tests.** `ForcedGrowthTest.movesThatBothTheirSidesHaveLostAreMadeAgain` and `slotsThatAreAheadOfTheMapAtAStartAreMovedBack`, and
-`AuditTest.slotsThatAreNotWhereTheMapHasThemLeaveTheKeysUnchecked`. Every whole-node seed that loses writes or restores a backup now waits for that agreement.
+`VerificationTest.slotsThatAreNotWhereTheMapHasThemLeaveTheKeysUnchecked`. Every whole-node seed that loses writes or restores a backup now waits for that agreement.
 
 **Cost.** One read for each leader on those occasions, and one for each shard in `verify`.
 

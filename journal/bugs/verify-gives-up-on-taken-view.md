@@ -6,5 +6,5 @@
 - **Cause.** Any exception ended an inspection. A pass could not have gone on either, since it was left in the middle of a record or a slot.
 - **Fix.** A pass goes on from the record, slot or row that was cut short, in the scrub too. A slot's rows count only once all have been
   read from one view. The other steps are repeated with a new view, up to 100 times.
-- **Test.** `AuditTest.aVerificationGoesOnWhereverItsViewsAreTakenBackAndFindsTheSame`.
+- **Test.** `VerificationTest.aVerificationGoesOnWhereverItsViewsAreTakenBackAndFindsTheSame`.
 - **Cost.** None.

@@ -2,7 +2,7 @@
  * One shard's state machine. Every replica applies the same frames in the same order and so holds the same state. It
  * never calls another shard and has no clock but the one in its log. One thread owns a {@link Shard} at a time.
  *
- * <p>Each package uses only those before it: state, time, journal, cases, accounts, keys, payments, moves, orders,
+ * <p>Each package uses only those before it: state, time, journal, cases, accounts, keys, payments, moves, operations,
  * recovery, and last this one, which applies log entries and answers queries.
  *
  * <p>Invariants: every transaction, and so the sum of all stored balances, is zero in each currency; no part's rights

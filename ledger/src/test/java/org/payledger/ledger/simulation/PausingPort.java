@@ -11,7 +11,6 @@ final class PausingPort implements ShardPort {
     private final ShardPort port;
     private final List<Runnable> held = new ArrayList<>();
     private boolean paused;
-    private int framesLeft = Integer.MAX_VALUE;
     private int unheard = -1;
 
     PausingPort(World world) {
@@ -21,11 +20,6 @@ final class PausingPort implements ShardPort {
 
     void pause() {
         paused = true;
-    }
-
-    /** Pauses as it sends the last of so many frames. */
-    void pauseAfter(int frames) {
-        framesLeft = frames;
     }
 
     /** No frame reaches that shard any more, and none of them fails. */
@@ -42,7 +36,6 @@ final class PausingPort implements ShardPort {
 
     @Override
     public CompletableFuture<byte[]> send(int shard, Access access, byte[] frame) {
-        if (--framesLeft == 0) pause();
         CompletableFuture<byte[]> reply = new CompletableFuture<>();
         if (shard == unheard) return reply;
         port.send(shard, access, frame).whenComplete((answer, failure) -> whenAwake(() -> {
