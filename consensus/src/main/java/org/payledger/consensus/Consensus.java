@@ -79,12 +79,14 @@ public interface Consensus {
     }
 
     /**
-     * Starts this node's replica of a group. With nothing on disk the replica never founds the group: it waits for a
-     * leader to send it the log.
+     * Makes this node's replica of a group. It calls its state machine only once it has been {@linkplain #start started}.
      *
      * @param peers the nodes that are thought to hold the group now; only a hint of whom to ask
      */
-    <A> Replica<A> open(int group, Supplier<? extends Collection<Integer>> peers, StateMachine<A> machine);
+    <A> Replica<A> create(int group, Supplier<? extends Collection<Integer>> peers, StateMachine<A> machine);
+
+    /** Opens a replica that it has made. With nothing on disk the replica never founds the group: it waits for a leader to send it the log. */
+    void start(Replica<?> replica);
 
     /**
      * Closes the replica of a group that this node has been removed from, if it is open, and deletes its files. Those

@@ -18,7 +18,7 @@ public interface Roster {
     int replicas();
 
     /**
-     * Completes once the peers given to {@link Consensus#open} include every node that was a member of their group when
+     * Completes once the peers given to {@link Consensus#create} include every node that was a member of their group when
      * this was called. It fails if that cannot be found out now.
      */
     CompletableFuture<?> confirmPeers();

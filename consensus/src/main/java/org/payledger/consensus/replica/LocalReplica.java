@@ -86,6 +86,10 @@ final class LocalReplica<A> implements Replica<A> {
         jobs = new Jobs(loop, this::halted);
     }
 
+    int group() {
+        return site.group();
+    }
+
     void start() {
         loop.execute(() -> {
             open();

@@ -61,13 +61,17 @@ public final class NodeConsensus implements Consensus {
     }
 
     @Override
-    public synchronized <A> Replica<A> open(int group, Supplier<? extends Collection<Integer>> peers,
-            StateMachine<A> machine) {
+    public <A> Replica<A> create(int group, Supplier<? extends Collection<Integer>> peers, StateMachine<A> machine) {
+        return new LocalReplica<>(site(group, peers), machine);
+    }
+
+    @Override
+    public synchronized void start(Replica<?> created) {
+        var replica = (LocalReplica<?>) created;
+        int group = replica.group();
         if (isOpen(group)) throw new IllegalStateException("group " + group + " is already open");
-        var replica = new LocalReplica<>(site(group, peers), machine);
         replicas.put(group, replica);
         replica.start();
-        return replica;
     }
 
     @Override

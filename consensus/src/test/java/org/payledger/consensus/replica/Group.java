@@ -211,8 +211,9 @@ final class Group {
         await(prepare.apply(consensus));
         var diary = new Diary(process.loops().ofShard(NUMBER), applied -> observe(() -> history(node).applied(applied)),
                 status -> observe(() -> judge(node, status)));
-        nodes.put(node, new Node(process, consensus,
-                (LocalReplica<Diary.Receipt>) consensus.open(NUMBER, () -> hint, diary), diary));
+        var replica = (LocalReplica<Diary.Receipt>) consensus.create(NUMBER, () -> hint, diary);
+        consensus.start(replica);
+        nodes.put(node, new Node(process, consensus, replica, diary));
     }
 
     Consensus startWithoutReplica(int node) {

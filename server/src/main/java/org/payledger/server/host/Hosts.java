@@ -176,7 +176,8 @@ public final class Hosts implements Sightings {
         var host = new ShardHost(shard, loops.ofShard(shard), loops.areDivided(), state, clock, clusterVersion, entries,
                 digests, examiner,
                 (slots, found) -> prover.begin(digests.self(), shard, rules, slots, found, open.size()),
-                machine -> consensus.open(shard, holders, machine));
+                machine -> consensus.create(shard, holders, machine));
+        consensus.start(host.replica());
         gauge(host, "leading", "1 if this replica leads", it -> it.leads() ? 1 : 0);
         gauge(host, "caught.up", "1 if this replica leads or follows", it -> it.replica().status().caughtUp() ? 1 : 0);
         gauge(host, "proved", "1 if this replica needs no long check to serve alone", it -> it.isProved() ? 1 : 0);

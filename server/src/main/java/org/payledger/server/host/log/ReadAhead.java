@@ -23,7 +23,20 @@ import org.slf4j.LoggerFactory;
  * it is logged it cannot be left out. While it needs {@link Rehearsals}, it logs one entry at a time, and only as that was rehearsed.
  * It belongs to the replica's loop.
  */
-public final class ReadAhead implements Proposals.Log {
+public final class ReadAhead {
+    /** Where entries go once their rows have been read. */
+    public interface Log {
+        /** Makes an entry as of now, or gives null if none may be logged. */
+        @Nullable
+        Batch batchOf(List<Frame> frames);
+
+        /** Returns whether the log has taken the entry. */
+        boolean replicate(byte[] entry, List<Caller> callers);
+
+        /** Hears of an entry that was taken, and then not logged after all. */
+        void abandon(List<Caller> callers);
+    }
+
     private static final Logger LOG = LoggerFactory.getLogger(ReadAhead.class);
     /** No store has this count of layer changes. */
     private static final long NOT_FETCHED = -1;
@@ -36,9 +49,7 @@ public final class ReadAhead implements Proposals.Log {
     private final ShardState state;
     private final Rehearsals rehearsals;
     private final Replica<List<Caller>> replica;
-    private final Function<List<Frame>, @Nullable Batch> batches;
-    private final Consumer<byte[]> whenLogged;
-    private final Runnable whenDropped;
+    private final Log log;
     /** The latest entries that it has logged, and that have yet to be applied. */
     private final ArrayDeque<Fetched> fetched = new ArrayDeque<>();
     /** The first is being rehearsed. */
@@ -46,28 +57,21 @@ public final class ReadAhead implements Proposals.Log {
     private List<Caller> rehearsedCallers = List.of();
     private int rehearsedFindings;
 
-    /**
-     * @param batches makes an entry as of now, or gives null if none may be logged
-     * @param whenDropped hears of an entry that was taken, and then not logged after all
-     */
-    public ReadAhead(ShardState state, Replica<List<Caller>> replica, Rehearsals rehearsals,
-            Function<List<Frame>, @Nullable Batch> batches, Consumer<byte[]> whenLogged, Runnable whenDropped) {
+    public ReadAhead(ShardState state, Replica<List<Caller>> replica, Rehearsals rehearsals, Log log) {
         this.state = state;
         this.rehearsals = rehearsals;
         this.replica = replica;
-        this.batches = batches;
-        this.whenLogged = whenLogged;
-        this.whenDropped = whenDropped;
+        this.log = log;
     }
 
-    @Override
+    /** Returns whether it has taken the frames. If so, they end in the log or are {@linkplain Log#abandon abandoned}. */
     public boolean propose(List<Frame> frames, List<Caller> callers) {
         if (rehearsals.areNeeded()) {
             unrehearsed.add(new Proposal(frames, callers));
             if (unrehearsed.size() == 1) rehearse(unrehearsed.getFirst());
             return true;
         }
-        Batch batch = batches.apply(frames);
+        Batch batch = log.batchOf(frames);
         if (batch == null) return false;
         long layerChanges;
         try {
@@ -94,7 +98,7 @@ public final class ReadAhead implements Proposals.Log {
             if (!replica.reportFault(e)) LOG.error("Could not tell what an entry will read, so it is not logged", e);
             return false;
         }
-        return log(batch, callers, layerChanges);
+        return append(batch, callers, layerChanges);
     }
 
     /** Whether this is one of its own entries, whose rows were read before it was logged and are still in memory. It says so only once. */
@@ -111,7 +115,7 @@ public final class ReadAhead implements Proposals.Log {
     private void rehearse(Proposal proposal) {
         long index = replica.lastIndex();
         replica.read(() -> {
-            Batch batch = batches.apply(proposal.frames);
+            Batch batch = log.batchOf(proposal.frames);
             if (batch == null) {
                 endRehearsal(proposal, false);
                 return;
@@ -129,7 +133,7 @@ public final class ReadAhead implements Proposals.Log {
     private void logRehearsed(Proposal proposal, Batch batch) {
         rehearsedCallers = proposal.callers;
         rehearsedFindings = rehearsals.findings();
-        endRehearsal(proposal, log(batch, proposal.callers, NOT_FETCHED));
+        endRehearsal(proposal, append(batch, proposal.callers, NOT_FETCHED));
     }
 
     /** Whether the entry that is being applied for these callers was rehearsed against all that is known now. Only one such is ever on its way. */
@@ -155,7 +159,7 @@ public final class ReadAhead implements Proposals.Log {
     }
 
     private void endRehearsal(Proposal proposal, boolean isLogged) {
-        if (!isLogged) drop(proposal.callers);
+        if (!isLogged) log.abandon(proposal.callers);
         unrehearsed.removeFirst();
         if (!unrehearsed.isEmpty()) rehearse(unrehearsed.getFirst());
     }
@@ -179,21 +183,14 @@ public final class ReadAhead implements Proposals.Log {
                 waiting.add(callers.get(i));
             }
         }
-        Batch batch = damaged || sound.isEmpty() || rehearsals.areNeeded() ? null : batches.apply(sound);
-        if (batch == null || !log(batch, waiting, layerChanges)) drop(waiting);
+        Batch batch = damaged || sound.isEmpty() || rehearsals.areNeeded() ? null : log.batchOf(sound);
+        if (batch == null || !append(batch, waiting, layerChanges)) log.abandon(waiting);
     }
 
-    private void drop(List<Caller> callers) {
-        callers.forEach(caller -> caller.refuse(Refusal.NOT_LEADER));
-        whenDropped.run();
-    }
-
-    private boolean log(Batch batch, List<Caller> callers, long layerChanges) {
+    private boolean append(Batch batch, List<Caller> callers, long layerChanges) {
         byte[] entry = batch.encode();
         if (fetched.size() == Proposals.MAX_IN_LONG_FLIGHT) fetched.removeFirst();
         fetched.add(new Fetched(entry, layerChanges));
-        if (!replica.append(entry, callers)) return false;
-        whenLogged.accept(entry);
-        return true;
+        return log.replicate(entry, callers);
     }
 }
