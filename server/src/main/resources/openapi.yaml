@@ -1737,7 +1737,7 @@ components:
     Actor: {type: string, description: The id of the API key whose attempt was executed.}
     Metadata:
       type: object
-      description: Part of the body that a key is bound to.
+      description: Part of the body that a key is bound to. It can never be erased, so put no personal data in it.
       maxProperties: 20
       propertyNames: {minLength: 1, maxLength: 64}
       additionalProperties: {type: string, maxLength: 500}
