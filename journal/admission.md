@@ -220,6 +220,7 @@ its reader must keep up with any rate of payments: its rate and its pages now gr
 - A turn is bounded for parsing, starting, refusing and writing. Netty's pass over the ready sockets, and the rendering of one
   page or of one batch of several megabytes, are not sliced. Their lengths were not measured.
 - The crowd was not run over TLS.
+- A one-core node of 0.6.0 refused about 100,000 requests a second. The rest of a larger flood got no refusal.
 
 ## The rules in 0.6.0
 
