@@ -57,3 +57,8 @@ journal. Summing old history again for them would read the archive, so each shar
 `PayoutTermsTest` has each rule, and `PayableOverDaysTest` works `payable` out afresh after each step of months. The simulations and the fault test tell
 `PayoutTermsStory` from seed 130,000,000,000, and `TermsCheck` judges it from the feed alone. Their runs last seconds, so only the bare seeds whose dates
 jump cross a midnight.
+
+`TermsCheckTest` shows that the judge can fail, and writing it found a hole. The check that an `up_to` payout leaves nothing behind read the books at the payout's own start,
+where they might already hold the payout, so it passed any that took half. It now reads them an instant earlier, and judges every such payout beside which the feed shows no debit.
+A request's day lies between those of the records before and after it, on whichever partition may be the home. During an upgrade, a payment is surely a sale
+once its partition has a record that needs version 8, and the others widen the bounds.

@@ -33,15 +33,15 @@ final class BackOfficeCheck {
 
     private final Journal journal;
     private final Findings findings;
-    private final boolean finalized;
+    private final Upgrade upgrade;
     private final Map<String, List<Commit>> byReference = new HashMap<>();
     /** Each group's sums up to and including each time. */
     private final Map<Group, NavigableMap<Instant, Sums>> turnovers = new HashMap<>();
 
-    BackOfficeCheck(Journal journal, Outcomes outcomes, Findings findings) {
+    BackOfficeCheck(Journal journal, Outcomes outcomes, Upgrade upgrade, Findings findings) {
         this.journal = journal;
         this.findings = findings;
-        finalized = outcomes.rules.finalized();
+        this.upgrade = upgrade;
         for (Commit commit : journal.commits()) {
             if (commit.cause() instanceof Operation.Pay pay && pay.reference() != null) {
                 byReference.computeIfAbsent(pay.reference(), _ -> new ArrayList<>()).add(commit);
@@ -74,7 +74,8 @@ final class BackOfficeCheck {
 
     void trialBalance(Listing.TrialBalance trial) {
         Set<TrialRow> expected = new HashSet<>();
-        boolean showsPending = finalized || trial.rows().stream().anyMatch(row -> row.pending() != null);
+        boolean showsPending = upgrade.wasOverAt(trial.asOf())
+                || trial.rows().stream().anyMatch(row -> row.pending() != null);
         turnovers.forEach((group, steps) -> {
             Sums start = upTo(trial.from(), steps);
             Sums end = upTo(trial.asOf(), steps);

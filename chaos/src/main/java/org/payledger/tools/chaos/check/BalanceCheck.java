@@ -40,14 +40,32 @@ record BalanceCheck(Books books, Lapses lapses, Outcomes outcomes, Findings find
     /** A transfer that moves less than it may, with no other debit beside it, leaves nothing that came before it. */
     void nothingLeftBehind(Journal journal, TermsCheck terms) {
         for (Journal.Commit commit : journal.commits()) {
-            if (!(commit.cause() instanceof Operation.Transfer sweep) || sweep.funds() != Operation.Funds.UP_TO_ALONE
+            if (!(commit.cause() instanceof Operation.Transfer sweep) || !sweep.funds().movesLess()
                     || Amounts.byAccount(commit.transaction().entries()).of(sweep.to()) == sweep.amount())
                 continue;
             Window open = Objects.requireNonNull(outcomes.byTransaction().get(commit.transaction().id())).window();
+            if (sweep.funds() != Operation.Funds.UP_TO_ALONE && mayHaveRival(sweep.from(), commit, open)) continue;
             long own = Amounts.byAccount(commit.transaction().entries()).of(sweep.to());
-            long due = terms.leastPayable(sweep.from(), open, new Window(open.start(), open.start()));
+            // At its very start, the transfer itself might already have been made.
+            long due = terms.leastPayable(sweep.from(), open, new Window(open.start() - 1, open.start() - 1));
             findings.expect(FRESH_READS, own >= due, () -> "it had " + due + " before " + commit);
         }
+    }
+
+    /** From cluster version 8, only a debit that takes something is an excuse, and the feed shows those. */
+    private boolean mayHaveRival(String account, Journal.Commit own, Window open) {
+        if (!outcomes.rules.finalized()) return true;
+        for (List<Step> steps : books.steps(account)) {
+            long free = 0;
+            for (Step step : steps) {
+                Window window = step.commit().window();
+                if ((step.amount() < 0 || step.free() < free) && !step.commit().equals(own) && !window.before(open)
+                        && !open.before(window))
+                    return true;
+                free = step.free();
+            }
+        }
+        return false;
     }
 
     private void neverOverpaid(String debt) {

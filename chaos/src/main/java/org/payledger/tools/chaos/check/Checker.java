@@ -29,8 +29,10 @@ public final class Checker {
         var balances = new BalanceCheck(books, lapses, outcomes, findings);
         var facts = new PaymentCheck(payments, outcomes, findings);
         var blocks = new BlockCheck(outcomes, books, findings);
-        var terms = new TermsCheck(journal, books, payments, outcomes, findings);
-        var listings = new ListingCheck(journal, books, payments, new BackOfficeCheck(journal, outcomes, findings),
+        var upgrade = new Upgrade(journal, outcomes.rules);
+        var terms = new TermsCheck(journal, books, payments, outcomes, upgrade, findings);
+        var listings = new ListingCheck(journal, books, payments,
+                new BackOfficeCheck(journal, outcomes, upgrade, findings), upgrade,
                 findings);
 
         balances.neverOverdrawn();

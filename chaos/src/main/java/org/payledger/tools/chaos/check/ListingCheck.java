@@ -28,10 +28,13 @@ final class ListingCheck {
     private final Books books;
     private final Payments payments;
     private final BackOfficeCheck office;
+    private final Upgrade upgrade;
     private final Findings findings;
     private final Map<String, List<Commit>> paymentsByParty = new HashMap<>();
 
-    ListingCheck(Journal journal, Books books, Payments payments, BackOfficeCheck office, Findings findings) {
+    ListingCheck(Journal journal, Books books, Payments payments, BackOfficeCheck office, Upgrade upgrade,
+            Findings findings) {
+        this.upgrade = upgrade;
         this.office = office;
         this.journal = journal;
         this.books = books;
@@ -124,7 +127,7 @@ final class ListingCheck {
                 () -> name + " runs from " + statement.openingBalance() + " to " + statement.closingBalance() + ", not "
                         + opening + " to " + closing);
         long owed = books.asOf(statement.account(), statement.asOf(), Step::owed);
-        findings.expect(LISTS, statement.owed() == null || statement.owed() == owed,
+        findings.expect(LISTS, statement.owed() == null ? !upgrade.hasNewNodes() : statement.owed() == owed,
                 () -> name + " ends with a debt of " + statement.owed() + ", not " + owed);
     }
 

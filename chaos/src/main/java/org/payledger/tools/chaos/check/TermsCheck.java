@@ -3,11 +3,16 @@ package org.payledger.tools.chaos.check;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.payledger.tools.chaos.check.Books.Possible;
 import org.payledger.tools.chaos.check.Books.Step;
 import org.payledger.tools.chaos.check.Journal.Commit;
 import org.payledger.tools.chaos.check.Outcomes.Outcome;
@@ -18,8 +23,8 @@ import org.payledger.tools.chaos.history.Views.PayoutTerms;
 import org.payledger.tools.chaos.history.Window;
 
 /**
- * Payout terms, from the feed alone. Clients send an account's terms one after another, so the times of their records tell on
- * which days a request between two of them can have been decided. Sums are in ten-thousandths of a unit.
+ * Payout terms, from the feed alone. The times of the records before and after a request tell on which days it can
+ * have been decided. Sums are in ten-thousandths of a unit.
  */
 final class TermsCheck {
     private static final long WHOLE = 10_000;
@@ -37,6 +42,14 @@ final class TermsCheck {
         long weight(long day) {
             return delays(day) ? WHOLE : Math.max(0, today - day) < terms.reserveDays() ? terms.reserveBps() : 0;
         }
+
+        long withheld(Map<Long, Long> byDay) {
+            return byDay.entrySet().stream().mapToLong(day -> weight(day.getKey()) * day.getValue()).sum();
+        }
+
+        long delayed(Map<Long, Long> byDay) {
+            return byDay.entrySet().stream().filter(day -> delays(day.getKey())).mapToLong(Map.Entry::getValue).sum();
+        }
     }
 
     private record Debit(long amount, Window window, long day) {}
@@ -44,14 +57,21 @@ final class TermsCheck {
     /** Any other change of what an account has free. */
     private record Change(Step before, Step after) {}
 
+    /** A partition's sales by day. During an upgrade, the feed does not tell of every payment whether it is one. */
+    private record Sales(Map<Long, Long> certain, Map<Long, Long> possible) {
+        static final Sales NONE = new Sales(Map.of(), Map.of());
+    }
+
+    private final Journal journal;
     private final Books books;
     private final Outcomes outcomes;
     private final Findings findings;
     private final Map<String, List<Update>> updates = new HashMap<>();
-    /** A partition's sales by day, after each step of an account that has had terms. */
-    private final IdentityHashMap<Step, Map<Long, Long>> sales = new IdentityHashMap<>();
+    /** After each step of an account that has had terms. */
+    private final IdentityHashMap<Step, Sales> sales = new IdentityHashMap<>();
 
-    TermsCheck(Journal journal, Books books, Payments payments, Outcomes outcomes, Findings findings) {
+    TermsCheck(Journal journal, Books books, Payments payments, Outcomes outcomes, Upgrade upgrade, Findings findings) {
+        this.journal = journal;
         this.books = books;
         this.outcomes = outcomes;
         this.findings = findings;
@@ -63,7 +83,7 @@ final class TermsCheck {
         }
         updates.forEach((account, sequence) -> {
             sequence.sort(Comparator.comparingLong(update -> update.window().start()));
-            books.steps(account).forEach(steps -> countSales(account, steps, payments));
+            books.steps(account).forEach(steps -> countSales(account, steps, payments, upgrade));
         });
     }
 
@@ -76,13 +96,13 @@ final class TermsCheck {
         long least = books.during(account, window, Step::free).least();
         for (Rule rule : rules(account, request))
             least = Math.min(least,
-                    Math.floorDiv(books.during(account, window, step -> payable(step, rule)).least(), WHOLE));
+                    Math.floorDiv(books.during(account, window, step -> payable(step, rule, Sales::possible)).least(),
+                            WHOLE));
         return least + outcomes.creditLimit(account);
     }
 
-    /** During an upgrade, the feed does not tell which payments are sales. */
     void run() {
-        if (!outcomes.rules.upgrades()) updates.keySet().forEach(this::checkDebits);
+        updates.keySet().forEach(this::checkDebits);
     }
 
     void read(Exchange exchange, String account) {
@@ -94,13 +114,19 @@ final class TermsCheck {
                         && books.during(account, window, Step::free)
                                 .contains(shown.available() - outcomes.creditLimit(account)),
                 () -> "wrong available or payable: " + exchange);
-        if (outcomes.rules.upgrades()) return;
         findings.expect(Promise.TERMS, rules(account, window).stream().anyMatch(rule -> {
-            var reserved = books.during(account, window, step -> withheld(step, rule) - WHOLE * delayed(step, rule));
-            return books.during(account, window, step -> delayed(step, rule)).contains(shown.delayed())
+            Possible reserved = during(account, window, days -> rule.withheld(days) - WHOLE * rule.delayed(days));
+            return during(account, window, rule::delayed).contains(shown.delayed())
                     && Math.ceilDiv(reserved.least(), WHOLE) <= shown.reserved()
                     && shown.reserved() <= Math.ceilDiv(reserved.most(), WHOLE);
         }), () -> "its sales give no such delayed and reserved: " + exchange);
+    }
+
+    /** The values that a sum of an account's sales can have had. */
+    private Possible during(String account, Window window, ToLongFunction<Map<Long, Long>> sum) {
+        Possible certain = books.during(account, window, step -> sum.applyAsLong(salesAfter(step).certain()));
+        Possible possible = books.during(account, window, step -> sum.applyAsLong(salesAfter(step).possible()));
+        return certain.equals(possible) ? certain : new Possible(certain.least(), possible.most(), null);
     }
 
     /**
@@ -138,7 +164,8 @@ final class TermsCheck {
     private long mostPayable(List<Change> changes, Window race, Rule rule) {
         long most = 0;
         for (Change change : changes) {
-            long amount = payable(change.after(), rule) - payable(change.before(), rule);
+            long amount = payable(change.after(), rule, Sales::certain)
+                    - payable(change.before(), rule, Sales::certain);
             Window window = change.after().commit().window();
             if (amount > 0 ? !race.before(window) : window.before(race)) most += amount;
         }
@@ -156,14 +183,17 @@ final class TermsCheck {
         return start;
     }
 
-    private void countSales(String account, List<Step> steps, Payments payments) {
+    private void countSales(String account, List<Step> steps, Payments payments, Upgrade upgrade) {
         Map<String, Long> days = new HashMap<>();
         Map<String, Long> shares = new HashMap<>();
-        Map<Long, Long> byDay = new HashMap<>();
+        Set<String> doubted = new HashSet<>();
+        Map<Long, Long> certain = new HashMap<>();
+        Map<Long, Long> possible = new HashMap<>();
         for (Step step : steps) {
             Views.Transaction record = step.commit().transaction();
             boolean isPayment = payments.withId(record.id()) != null;
             if (isPayment) days.put(record.id(), dayOf(step.commit()));
+            if (isPayment && upgrade.mayComeAfter(step.commit())) doubted.add(record.id());
             String payment = step.commit().cause() instanceof Operation.Refund refund
                     ? refund.payment()
                     : isPayment ? record.id() : record.payment();
@@ -172,39 +202,50 @@ final class TermsCheck {
                 long before = shares.getOrDefault(payment, 0L);
                 long after = before + step.amount() - Amounts.byAccount(record.pending()).of(account);
                 shares.put(payment, after);
-                byDay.merge(day, Math.max(0, after) - Math.max(0, before), Long::sum);
+                long change = Math.max(0, after) - Math.max(0, before);
+                possible.merge(day, change, Long::sum);
+                if (!doubted.contains(payment)) certain.merge(day, change, Long::sum);
             }
-            sales.put(step, Map.copyOf(byDay));
+            sales.put(step, new Sales(Map.copyOf(certain), Map.copyOf(possible)));
         }
     }
 
-    private long payable(Step step, Rule rule) {
-        return WHOLE * step.free() - withheld(step, rule);
+    private long payable(Step step, Rule rule, Function<Sales, Map<Long, Long>> counted) {
+        return WHOLE * step.free() - rule.withheld(counted.apply(salesAfter(step)));
     }
 
-    private long withheld(Step step, Rule rule) {
-        return sales.getOrDefault(step, Map.of()).entrySet().stream()
-                .mapToLong(day -> rule.weight(day.getKey()) * day.getValue()).sum();
-    }
-
-    private long delayed(Step step, Rule rule) {
-        return sales.getOrDefault(step, Map.of()).entrySet().stream().filter(day -> rule.delays(day.getKey()))
-                .mapToLong(Map.Entry::getValue).sum();
+    private Sales salesAfter(Step step) {
+        return sales.getOrDefault(step, Sales.NONE);
     }
 
     /** Each of the terms that may have held within a window, on each day that makes a difference and that it can have been. */
     private List<Rule> rules(String account, Window window) {
         List<Update> sequence = updates.getOrDefault(account, List.of());
-        long first = sequence.stream().filter(update -> update.window().before(window)).mapToLong(Update::day).max()
-                .orElse(0);
-        long last = sequence.stream().filter(update -> window.before(update.window())).mapToLong(Update::day).min()
-                .orElse(Long.MAX_VALUE);
+        long first = sequence.stream().filter(update -> update.window().before(window)).mapToLong(Update::day)
+                .reduce(earliestDay(window), Math::max);
+        long last = sequence.stream().filter(update -> window.before(update.window())).mapToLong(Update::day)
+                .reduce(latestDay(window), Math::min);
         List<Long> saleDays = books.steps(account).stream()
-                .flatMap(steps -> sales.getOrDefault(steps.getLast(), Map.of()).keySet().stream()).toList();
+                .flatMap(steps -> salesAfter(steps.getLast()).possible().keySet().stream()).toList();
         return termsDuring(account, window).stream().flatMap(terms -> Stream
                 .concat(Stream.of(first),
                         saleDays.stream().flatMap(day -> Stream.of(day + terms.delayDays(), day + terms.reserveDays())))
                 .filter(day -> first <= day && day <= last).distinct().map(day -> new Rule(terms, day))).toList();
+    }
+
+    /** The home's clock decides. It may have moved to any partition, and each has a clock of its own. */
+    private long earliestDay(Window window) {
+        return journal.partitions().stream().mapToLong(commits -> {
+            int earlier = Books.count(commits, commit -> commit.window().before(window));
+            return earlier == 0 ? 0 : dayOf(commits.get(earlier - 1));
+        }).min().orElse(0);
+    }
+
+    private long latestDay(Window window) {
+        return journal.partitions().stream().mapToLong(commits -> {
+            int notLater = Books.count(commits, commit -> !window.before(commit.window()));
+            return notLater == commits.size() ? Long.MAX_VALUE : dayOf(commits.get(notLater));
+        }).max().orElse(Long.MAX_VALUE);
     }
 
     /** Terms may hold from when they were sent until the next ones were answered. */

@@ -29,6 +29,7 @@ final class Story {
     final List<Exchange> exchanges = new ArrayList<>();
     final List<Listing> listings = new ArrayList<>();
     final List<List<Transaction>> feed = List.of(new ArrayList<>(), new ArrayList<>());
+    private Rules rules = Rules.DEFAULTS.asFinalized();
     private long now;
     private int transactions;
     private int firstShardLosses;
@@ -56,6 +57,21 @@ final class Story {
         now += realSeconds * 1_000_000_000L;
         transactions += ledgerSeconds;
         return this;
+    }
+
+    Story under(Rules others) {
+        rules = others;
+        return this;
+    }
+
+    Story setTerms(int partition, int delayDays, int reserveBps, int reserveDays) {
+        String key = "terms-" + ++transactions;
+        return ask(new Operation.SetTerms(key, "shop", new Views.PayoutTerms(delayDays, reserveBps, reserveDays)),
+                created("shop"))
+                .post(partition,
+                        new Transaction("txn_" + transactions, "account_update", time(transactions), List.of(), null,
+                                null, null,
+                                List.of(), key));
     }
 
     Story forceFirstShard() {
@@ -102,7 +118,7 @@ final class Story {
 
     Findings check() {
         var findings = new Findings();
-        Checker.check(new History(exchanges, listings, feed, Rules.DEFAULTS.asFinalized(), firstShardLosses), findings);
+        Checker.check(new History(exchanges, listings, feed, rules, firstShardLosses), findings);
         return findings;
     }
 
