@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -20,12 +19,6 @@ import org.payledger.ledger.protocol.Reply;
 
 /** An attempt at a debit may still move rights after another was answered. That must not lower an {@code up_to} payout. */
 final class AbandonedAttemptsTest extends TermsScript {
-    private static final Predicate<Object> AFTER_A_SWEEP = message -> (switch (message) {
-        case Command.Execute execute -> execute.evidence();
-        case Command.Ask ask -> ask.evidence();
-        default -> List.<Evidence>of();
-    }).stream().anyMatch(item -> item instanceof Evidence.Sold || item instanceof Evidence.Swept);
-
     private final HoldingPort port = new HoldingPort(world.newPort());
     /** Payouts that go by this map run on shard 0, wherever the home is. */
     private final SlotMap firstMap = world.map();
@@ -44,12 +37,12 @@ final class AbandonedAttemptsTest extends TermsScript {
         // It must have heard the time, or the home would call its attempt outdated by the move.
         world.await(node.home(shop));
         var lateAsk = slow.hold(home,
-                hasTerms && !isRefund ? AFTER_A_SWEEP : Command.Ask.class::isInstance);
+                hasTerms && !isRefund ? this::followsASweep : Command.Ask.class::isInstance);
         var abandoned = node.submit(key, debit);
         world.await(lateAsk);
         value(submit(key, debit));
 
-        var swept = port.hold(home, AFTER_A_SWEEP);
+        var swept = port.hold(home, this::followsASweep);
         var payout = payOutEverything();
         world.await(swept);
         lateAsk.join().run();
@@ -62,7 +55,7 @@ final class AbandonedAttemptsTest extends TermsScript {
     @ValueSource(booleans = {true, false})
     void aGatherThatTakesSomeOfThePayoutsGrantDoesNotLowerIt(boolean hasTerms) {
         fund(hasTerms, 2);
-        var granted = port.holdReply(2, AFTER_A_SWEEP);
+        var granted = port.holdReply(2, this::followsASweep);
         var payout = payOutEverything();
         world.await(granted);
         Counters ofHome = world.await(gateway.home(shop)).orElseThrow().links().stream()
@@ -76,7 +69,7 @@ final class AbandonedAttemptsTest extends TermsScript {
     @CsvSource({"5000", "1000"})
     void norDoesOneThatTakesALaterSaleFromThePayoutsShard(long most) {
         fund(true, 2);
-        var swept = port.hold(2, AFTER_A_SWEEP);
+        var swept = port.hold(2, this::followsASweep);
         var payout = new Gateway(port, gateway.rules(), () -> firstMap).submit(newKeyOn(3), payOut(most));
         world.await(swept);
         soldOn(0, 30);
@@ -91,15 +84,24 @@ final class AbandonedAttemptsTest extends TermsScript {
     void refundsThatFollowEverySweepDoNotStarveThePayout(boolean hasTerms) {
         Recorded sale = soldOn(1, 100);
         fund(hasTerms, 0);
-        var swept = port.hold(0, AFTER_A_SWEEP);
+        var swept = port.hold(0, this::followsASweep);
         var payout = payOutEverything();
         for (int refunds = 1; refunds <= 2; refunds++) {
             Runnable release = world.await(swept);
             applied(refund(sale, "re" + refunds, 1, null, null));
-            swept = port.hold(0, AFTER_A_SWEEP);
+            swept = port.hold(0, this::followsASweep);
             release.run();
         }
         assertThat(amountOf(payout)).isBetween(1000L, 1100L);
+    }
+
+    private boolean followsASweep(Object message) {
+        List<Evidence> evidence = switch (message) {
+            case Command.Execute execute -> execute.evidence();
+            case Command.Ask ask -> ask.evidence();
+            default -> List.of();
+        };
+        return evidence.stream().anyMatch(item -> item instanceof Evidence.Sold || item instanceof Evidence.Swept);
     }
 
     /** Gives the home 1,000 that are payable. Any earlier sales are past the delay. */
