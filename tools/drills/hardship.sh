@@ -15,6 +15,7 @@
 #   slow-leader      shard 0's leader runs for 10 ms in every 100 under that load
 #   lagging-leader   a real-time process takes SHARE (default 67) percent of its core instead, in turns of 3 ms. Needs root
 #   slow-processor   its JVM goes back to interpreting instead, which slows it without taking any of its time
+#   slow-shard       for SLOW (default 30) seconds, each sync of one shard's log takes SLOW_MILLIS (default 300) on every node. Needs cc
 #   cold-follower    it pauses for 5 s as soon as a follower that was killed and started is listed as caught up
 #   other-key        one API key pays RATE (default 1000) a second, alone and then beside another's flood of batches
 #                    FLOOD has other options of the flood, such as '--client --in-flight 48000' or '--in-flight 4000'
@@ -300,6 +301,17 @@ slow-processor)
   each_p99 "$from"
   tail -1 "$dir/log-load" | sed 's/.*: //'
   ;;
+slow-shard)
+  cc -shared -fPIC -o "$dir/slow-log.so" "$(dirname "$0")/slow-log.c"
+  LD_PRELOAD=$dir/slow-log.so SLOW_WHILE=$dir/slow SLOW_MILLIS=${SLOW_MILLIS:-300} SHARDS=${SHARDS:-4} found '"warm_up_seconds": 0'
+  load $((3 + ${SLOW:-30} + ${AFTER:-10}))
+  touch "$dir/slow"
+  sleep "${SLOW:-30}"
+  rm "$dir/slow"
+  wait "$bench" || true
+  each_p99 0
+  tail -3 "$dir/log-load"
+  ;;
 slow-leader | lagging-leader)
   found '"warm_up_seconds": 0'
   load $((8 + ${AFTER:-25}))
@@ -352,7 +364,7 @@ start)
   echo "failures to warm up: $(cat "$dir"/log-? | grep -c 'Could not warm up')"
   ;;
 *)
-  echo "usage: $0 flood|client-flood|partition|all-killed|power-loss|second-paused|second-rebooted|second-killed|slow-leader|lagging-leader|slow-processor|cold-follower|other-key|node-returns|rolling-restart|start" >&2
+  echo "usage: $0 flood|client-flood|partition|all-killed|power-loss|second-paused|second-rebooted|second-killed|slow-leader|lagging-leader|slow-processor|slow-shard|cold-follower|other-key|node-returns|rolling-restart|start" >&2
   exit 2
   ;;
 esac

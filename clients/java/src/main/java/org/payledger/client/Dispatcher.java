@@ -198,6 +198,11 @@ final class Dispatcher {
         }
 
         @Override
+        boolean isRead() {
+            return true;
+        }
+
+        @Override
         boolean isRefusal(Reply reply) {
             return reply.rejectedByLedger();
         }

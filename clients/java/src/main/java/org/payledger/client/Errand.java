@@ -20,6 +20,9 @@ abstract class Errand {
     @Nullable
     Errand earlier;
     int place;
+    /** The line in which it has a place, and the shard that refused its last attempt. {@link SlowShards} guards them. */
+    SlowShards.@Nullable Line line;
+    int refusedBy = SlowShards.NONE;
     private final Streams streams;
     private final Runnable whenResent;
     /** Only the latest attempt changes this. */
@@ -44,6 +47,10 @@ abstract class Errand {
 
     /** Makes an attempt in a request that ends, for when no stream is open. */
     abstract void sendWithoutStream();
+
+    boolean isRead() {
+        return false;
+    }
 
     /** Whether a reply is a no that holds for every attempt. */
     boolean isRefusal(Reply reply) {
@@ -117,6 +124,7 @@ abstract class Errand {
         copies = 0;
         int earlier = unavailable;
         unavailable = reply.status() == 503 || !reply.answered() ? earlier + 1 : 0;
+        if (!refused && !reply.succeeded()) streams.noteFailure(this, reply);
         call.settle(reply, refused, this::send);
     }
 }

@@ -173,11 +173,11 @@ final class FrameSender {
         }
 
         Unavailable slow() {
-            return new Unavailable("shard " + shard + " answers slowly, and has enough waiting", true);
+            return Unavailable.ofFull(shard, "answers slowly, and has enough waiting");
         }
 
         Unavailable overloaded() {
-            return new Unavailable("shard " + shard + " has too much waiting", true);
+            return Unavailable.ofFull(shard, "has too much waiting");
         }
     }
 
