@@ -45,6 +45,11 @@ abstract class Errand {
     /** Where it is best sent; see {@link Targets}. It may cost a hash, so it is asked only where leaders are known. */
     abstract int target();
 
+    /** The slot of the account that it debits, which is where a write goes after its key's. */
+    int payer() {
+        return Targets.ANY;
+    }
+
     /** Makes an attempt in a request that ends, for when no stream is open. */
     abstract void sendWithoutStream();
 

@@ -17,7 +17,7 @@ import tools.jackson.databind.JsonNode;
  * so that shard's old and new calls would compete by chance, and new ones come more often than an old one's retries.
  *
  * <p>Once a 429 names a shard, that shard has a line with a window of its own. Its calls are those that it has refused, and
- * those whose {@linkplain Targets target} it holds. They get places oldest first, and keep them while it refuses them.
+ * those whose {@linkplain Targets target} or payer it holds. They get places oldest first, and keep them while it refuses them.
  * Reads have a line apart from writes, since a shard may refuse either and serve the other. Thread-safe.
  */
 final class SlowShards {
@@ -65,8 +65,10 @@ final class SlowShards {
         errand.call.watchDeadline();
         synchronized (this) {
             if (errand.line != null) return true;
-            Line line = lines
-                    .get(new Name(errand.refusedBy != NONE ? errand.refusedBy : shardOf(target), errand.isRead()));
+            Line line = null;
+            for (int shard : new int[]{errand.refusedBy, shardOf(target), shardOf(errand.payer())}) {
+                if (line == null) line = lines.get(new Name(shard, errand.isRead()));
+            }
             if (line == null) return true;
             if (line.waiting.isEmpty() && line.taken < line.window.size()) {
                 place(errand, line);

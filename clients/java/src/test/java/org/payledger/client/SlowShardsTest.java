@@ -20,7 +20,7 @@ import tools.jackson.databind.JsonNode;
 /** Shard 0 has the lower half of the slots, and shard 1, which is slow, the upper. */
 @Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SlowShardsTest {
-    private static final NewTransfer TRANSFER = new NewTransfer("a", "b", 1, "USD");
+    private static final NewTransfer TRANSFER = transferFrom(false);
     private static final String SLOTS = "[{\"from\":0,\"to\":8192,\"shard\":0},{\"from\":8192,\"to\":16384,\"shard\":1}]";
     private static final String FULL = "{\"code\":\"overloaded\",\"retryable\":true,\"shard\":1}";
     private static final int QUICK_SLOT = 0;
@@ -40,6 +40,12 @@ class SlowShardsTest {
     @AfterEach
     void closeNode() {
         node.close();
+    }
+
+    private static NewTransfer transferFrom(boolean slowShard) {
+        return IntStream.iterate(0, i -> i + 1).mapToObj(i -> new NewTransfer("a" + i, "b", 1, "USD"))
+                .filter(transfer -> (Targets.account(transfer.from()) >= SLOW_SLOT) == slowShard).findFirst()
+                .orElseThrow();
     }
 
     private Errand errand(int target, boolean isRead) {
@@ -149,10 +155,12 @@ class SlowShardsTest {
         node.script = line -> isSlow(key(line)) ? "{\"status\":429,\"body\":" + FULL + "}" : applied(key(line));
         long startNanos = System.nanoTime();
         List<String> keys = IntStream.range(0, 30_000).mapToObj(i -> "k" + i).toList();
-        var first = client.transfer(keys.stream().filter(SlowShardsTest::isSlow).findFirst().orElseThrow(), TRANSFER);
+        var first = client.transfer("first-9", transferFrom(true));
         while (client.resends() == 0)
             Thread.sleep(10);
-        var calls = keys.stream().map(key -> client.transfer(key, TRANSFER)).toList();
+        NewTransfer fromSlowShard = transferFrom(true);
+        var calls = keys.stream().map(key -> client.transfer(key, hasSlowPayer(key) ? fromSlowShard : TRANSFER))
+                .toList();
         for (int i = 0; i < keys.size(); i++) {
             if (!isSlow(keys.get(i))) assertThat(calls.get(i).join()).isInstanceOf(Outcome.Applied.class);
         }
@@ -166,7 +174,11 @@ class SlowShardsTest {
     }
 
     private static boolean isSlow(String key) {
-        return Targets.key(key) >= SLOW_SLOT;
+        return Targets.key(key) >= SLOW_SLOT || hasSlowPayer(key);
+    }
+
+    private static boolean hasSlowPayer(String key) {
+        return key.matches(".*[6-9]");
     }
 
     private static String key(JsonNode line) {
