@@ -6,6 +6,37 @@
 
 Both windows followed a backlog from earlier faults, and the longest wait was 25 s. Whether the crowded machine or a change of this release caused it is not known. The run was not repeated.
 
+## Where the time of settling goes
+
+One run had taken 95 and 56 s to settle where 0.7.0 took 22, on a crowded machine. So both builds ran `chaos --faults partition --seconds 1 --warm-up 15 --rate 20 --races 1 --customers 500 --timeout-ms 10000`
+side by side, on five cores each, which they swapped between pairs, and with only the quick compiler. The new build is 81e68152.
+
+| Seed | Stolen time, % | 0.7.0 settled in, s | The new build, s |
+|---|---|---|---|
+| 100000000001 | 8 | 3.5 | 2.7 |
+| 100000000002 | 14 | 2.5 | 2.6 |
+| 100000000003 | 11 to 13 | 6.6 | 26.0 |
+
+The new build passed all three. Release 0.7.0 failed `EXCEPTIONS` in each, over `unmatched` refunds that its judge did not expect. Alone on four cores that another run shared, with 37% stolen, the new build took 61 s.
+**So there is no regression while there is CPU to spare, and one under overload is not ruled out.** In the third pair, both builds took twice as long to start. The new build's last slow requests were all Stripe's events, of up to 23 s.
+An event makes four calls in turn and waits for the others of its charge, and a caller that times out adds a copy to that queue. We did not measure whether an event makes more calls than in 0.7.0.
+
+These runs of about that commit have payout terms, as `--seed 130000000001`, on eleven cores:
+
+| Options | Stolen time, % | Result |
+|---|---|---|
+| None | 28 | **Failed** `PAYMENTS_FIRST` three times and `RECOVERY`. Builds and another fault run shared its cores for much of the time. It never read the feed, so money was not judged, and `ONE_RESULT` failed for 425 keys. The five shown had no answer yet |
+| None | 22 to 40, when sampled | Stopped by hand after four minutes, to free the cores. It has no verdict |
+| `--faults long-pause --seconds 1 --warm-up 25 --shards 9 --races 450` | 0.6 | Passed, and settled in 8 s |
+
+The load of the failed run is open, and came to about 4,000 requests a second. It fell behind during `add-node`, and 330,000 requests and steps were left after the 90 s allowed, in which it served 6,000 to 11,000 a second.
+In one sample of its cores, the compilers of the restarted nodes had 27% of the busy time, the loops 27% and the test's own threads 19%. A node's profile was flat.
+
+**One thing is unexplained.** In those 90 s, with nine shards and no fault, leadership changed 199 times, often for the shards of one loop together. So loops probably stalled for longer than the election timeout.
+The short run with nine shards had three changes as it recovered. The long history or the deep backlog may cause it, and that is where to look next.
+
+Since no run of every fault has passed with terms, a run without `--seed` still does not use them.
+
 ## Seeds
 
 | Commit | Seeds | Result |

@@ -70,6 +70,34 @@ so compare neighbouring runs. e63709ff has other changes too. No answer was wron
 
 The loads ended 25, 40 and 15 s after the three faults, so a longer time to clear is too favourable. A run was cut off if it had not ended after 98 s. The run of 0.7.0 that gave up 18 calls checked no final balance.
 
+## One slow shard
+
+On 24 machines, a lagging shard's old calls starved [while newer ones were served](#what-stands-in-the-way). A node gives such a shard only a small share of its room, and refuses the rest at once.
+A refused call came back about once a second, and competed by chance with every new call. No stream's window saw it, since the other shards kept the stream quick.
+
+A 429 now names the shard. The Java client then gives that shard a window of its own, whose places go to the oldest calls. A call keeps its place while the shard refuses it. That was rejected above for a stream's window,
+but here the calls of one shard can hold only that shard's places. A call that fails for another reason gives its place up, and one that has failed eight times needs none, so calls that can never succeed block no others.
+
+`RATE=5000 CUSTOMERS=20000 WARM_UP=12 AFTER=8 hardship.sh slow-shard` makes each sync of one shard of four take 300 ms for 30 s. Each node had one loop and three cores. The nodes were the same in all runs, and the two clients
+ran in turn, on a busy host and beside a build at low priority. Every answer and final balance was right.
+
+| | The client before | With a window for the shard |
+|---|---|---|
+| Payments' p99, s | 27.4 / 24.0 / 27.5 | 16.6 / 15.5 / 15.8 |
+| All calls' p99.9, s | 29.5 / 27.0 / 29.5 | 17.8 / 19.3 / 18.6 |
+| Longest wait, s | 31.8 / 32.1 / 31.5 | 26.2 / 28.5 / 27.9 |
+| All calls' p90, s | 4.5 / 3.6 / 5.1 | 7.1 / 6.3 / 6.6 |
+| Resends, thousands | 400 / 393 / 400 | 67 / 107 / 82 |
+
+Before, the longest wait was the whole fault. The p90 rises, since new calls no longer pass old ones.
+
+The first version placed a call only by its key's shard. A payment also needs its payer's, so about half of the slow shard's payments passed the line. In one pair, that version cut the p99 from 26.9 to 17.5 s, but the p99.9 only
+from 29.1 to 23.5, with 212,000 resends. Two single pairs of it on full one-core nodes, at 1,500 and 800 a second, had a worse p99 (11.5 against 6.1 s, and 7.4 against 6.7), a shorter longest wait and fewer resends.
+They were not repeated with the final version.
+
+**The goal that no call starves is still missed.** Under one call in a thousand waits nearly as long as before. Those are probably calls that have failed eight times, which again compete by chance, but we did not trace them.
+Other clients keep no such order, and this was not run on 24 machines.
+
 ## What stands in the way
 
 **The partition is bound by capacity.** The nodes drain it at 65,000 to 90,000 payments a second of the mix. Clearing 750,000 in 10 s, while 25,000 a second still come, takes 100,000.
@@ -78,7 +106,7 @@ The loads ended 25, 40 and 15 s after the three faults, so a longer time to clea
 Every core was then full for 100 s, of which the loops had 30%, the optimizing compiler 17%, the network's tunnels 18% and the hosts 11%. The cluster served no more than was offered, so it was clear only after about 105 s.
 There were 3.3 million resends, and 13,733 calls were given up after 60 s.
 
-- Most refusals that the nodes logged were of payments that got 429 at once, probably from a shard that lagged. The window does not see one slow shard among quick ones, so that shard's old and new calls compete by chance. A window for each shard would order them.
+- Most refusals that the nodes logged were of payments that got 429 at once, probably from a shard that lagged. The window does not see one slow shard among quick ones, so that shard's old and new calls compete by chance. [A window for each shard](#one-slow-shard) has since been built.
 - Leadership moved 70 times, 32 of them because a machine held its leader up. We did not try holding it still. A stand-in leader is also a gateway, so it may be the handing over that costs, and not the handing back.
 - Accounts are still loaded before a replica opens. Serving from the runs meanwhile needs a memtable that becomes resident while views and checkpoints use it, which was not built.
 
