@@ -28,6 +28,7 @@ These runs of about that commit have payout terms, as `--seed 130000000001`, on 
 | None | 28 | **Failed** `PAYMENTS_FIRST` three times and `RECOVERY`. Builds and another fault run shared its cores for much of the time. It never read the feed, so money was not judged, and `ONE_RESULT` failed for 425 keys. The five shown had no answer yet |
 | None | 22 to 40, when sampled | Stopped by hand after four minutes, to free the cores. It has no verdict |
 | `--faults long-pause --seconds 1 --warm-up 25 --shards 9 --races 450` | 0.6 | Passed, and settled in 8 s |
+| `--faults kill-all,power-loss-all,partition,one-way,add-shard,empty-disk,cut-requests,clock-jump --seconds 1 --rate 300` | 6 | Passed. The longest wait was 28 s |
 
 The load of the failed run is open, and came to about 4,000 requests a second. It fell behind during `add-node`, and 330,000 requests and steps were left after the 90 s allowed, in which it served 6,000 to 11,000 a second.
 In one sample of its cores, the compilers of the restarted nodes had 27% of the busy time, the loops 27% and the test's own threads 19%. A node's profile was flat.
