@@ -110,6 +110,15 @@ There were 3.3 million resends, and 13,733 calls were given up after 60 s.
 - Leadership moved 70 times, 32 of them because a machine held its leader up. We did not try holding it still. A stand-in leader is also a gateway, so it may be the handing over that costs, and not the handing back.
 - Accounts are still loaded before a replica opens. Serving from the runs meanwhile needs a memtable that becomes resident while views and checkpoints use it, which was not built.
 
+### Loading the accounts
+
+**The goal of a first answer in 5 s is missed, and nothing was changed for it.** A lone node with 7.5 million new accounts was killed under load, and started three times from copies of its directory, on one core of a busy host
+and with its files out of the cache. It had 523 MB of stores and 260 MB of log. Its replica opened after 14.7, 13.2 and 15.0 s, and it answered after 18.4, 16.6 and 20.7 s.
+
+In the last run, the JVM's start took 3 s. The thread that loads accounts and checks the log then took 8 s of the core, or about a microsecond for each account, and the replay took 5 s with its compiling.
+In a fourth run's profile, four fifths of that thread's time were in Java, and a twelfth in the kernel, so it does not wait for the disk or for pages. No part dominates: `Memtable.load` had 18%, merging the runs 11%,
+the interpreter 9%, the index's cache misses 6% and copying rows 4%. The JVM's start and the replay alone take over 5 s, so the goal needs a shorter replay as well as accounts that are not loaded first.
+
 ### A node returns
 
 The return itself does not show in the p99. The worst second is the one in which the node is handed its shard back, 20 to 30 s after its start. It had caught up for so long that it did not rehearse, and the node that should lead is no gateway.
