@@ -1671,7 +1671,7 @@ components:
             properties:
               name: {type: string}
               listed: {type: boolean}
-              leading: {type: boolean, description: Whether callers are sent there.}
+              leading: {type: boolean, description: Whether callers are sent there. It is false while none of its nodes is up.}
               nodes: {type: integer}
               nodes_up: {type: integer}
               shards_led: {type: integer}

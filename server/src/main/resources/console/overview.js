@@ -43,9 +43,15 @@ function problems(status) {
 
 const IF_LOST = { serves: 'The ledger goes on', stops: 'The ledger may stop', loses_payments: 'Payments may be lost' };
 
+function roleOf(region) {
+  if (!region.listed) return 'Leaving';
+  if (region.nodes_up === 0) return 'Down';
+  return region.leading ? 'Leading' : 'Following';
+}
+
 function regions(status) {
   const rows = (status.regions ?? []).map(region => [
-    region.name, region.listed ? (region.leading ? 'Leading' : 'Following') : 'Leaving',
+    region.name, roleOf(region),
     `${number(region.nodes_up)} of ${number(region.nodes)}`, number(region.shards_led),
     [IF_LOST[region.if_lost], region.shards_at_risk.length > 0 && ` · ${count(region.shards_at_risk.length, 'shard')} at risk`]]);
   return rows.length

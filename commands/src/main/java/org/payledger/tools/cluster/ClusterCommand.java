@@ -180,18 +180,32 @@ public final class ClusterCommand {
         say("The slots are spread over " + count + " shards.");
     }
 
-    @Command(name = "wait", description = "Wait until no node is joining, leaving or catching up, and nothing is being moved.")
+    @Command(name = "wait", description = "Wait until no node is joining, leaving or catching up, none that holds replicas is down, and nothing is being moved.")
     void awaitSettled(@Mixin ClusterOptions cluster) throws IOException, InterruptedException {
         LedgerClient client = cluster.client();
-        await(cluster, client, ClusterMap::isSettled);
-        JsonNode status = statusOf(client);
-        for (int poll = 1; isCatchingUp(status); poll++) {
-            if (poll % POLLS_PER_LINE == 0) sayWaiting("a node is catching up", status);
+        long settled = await(cluster, client, ClusterMap::isSettled).version();
+        for (int poll = 1;; poll++) {
+            JsonNode status = statusOf(client);
+            List<Integer> down = downWithReplicas(status);
+            if (status.path("map_version").asLong(0) > settled) {
+                // The replicas of a node that stays down are rebuilt elsewhere, which is one more move.
+                settled = await(cluster, client, ClusterMap::isSettled).version();
+            } else if (down.isEmpty() && !isCatchingUp(status)) {
+                say("The cluster is settled.");
+                status.path("problems").forEach(problem -> say("Problem: " + problem.asString()));
+                return;
+            } else if (poll % POLLS_PER_LINE == 0) {
+                sayWaiting(down.isEmpty()
+                        ? "a node is catching up"
+                        : "the nodes " + down + " hold replicas and are down. Start or replace them", status);
+            }
             Thread.sleep(POLL_MILLIS);
-            status = statusOf(client);
         }
-        say("The cluster is settled.");
-        status.path("problems").forEach(problem -> say("Problem: " + problem.asString()));
+    }
+
+    private static List<Integer> downWithReplicas(JsonNode status) {
+        return status.path("shards").valueStream().flatMap(shard -> shard.path("replicas").valueStream())
+                .filter(nodesThatAre("down", status)::contains).map(JsonNode::asInt).distinct().sorted().toList();
     }
 
     @Command(name = "finalize", description = {
@@ -361,7 +375,7 @@ public final class ClusterCommand {
         say("Replicas move once a node has started. `payledger cluster wait` waits for that.");
     }
 
-    private void await(ClusterOptions cluster, LedgerClient client, Predicate<ClusterMap> done)
+    private ClusterMap await(ClusterOptions cluster, LedgerClient client, Predicate<ClusterMap> done)
             throws IOException, InterruptedException {
         ClusterMap map = record(cluster, client.get("/v1/cluster", "members"));
         for (int poll = 1; !done.test(map); poll++) {
@@ -375,6 +389,7 @@ public final class ClusterCommand {
         for (int poll = 0; poll < POLLS_PER_LINE && isCatchingUp(statusOf(client)); poll++)
             Thread.sleep(POLL_MILLIS);
         publishUrls(cluster, map);
+        return map;
     }
 
     private void publishUrls(ClusterOptions cluster, ClusterMap map) {

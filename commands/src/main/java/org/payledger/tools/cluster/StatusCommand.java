@@ -97,6 +97,7 @@ public final class StatusCommand implements Callable<Integer> {
 
     private static String roleOf(JsonNode region) {
         if (!region.path("listed").asBoolean()) return "leaving";
+        if (region.path("nodes_up").asInt() == 0) return "down";
         return region.path("leading").asBoolean() ? "leading" : "following";
     }
 

@@ -209,21 +209,17 @@ final class Importer implements AutoCloseable {
 
     private void carryOut(Request request, NavigableMap<Integer, Stamp> listed, @Nullable String obstacle)
             throws IOException, InterruptedException {
-        if (answerIfOvertaken(request)) return;
+        // NewCluster.hasFinished would fail while the archive is not mounted, which a rehearsal does not need.
+        if (cluster.imported().finished().isPresent()) {
+            work.answer(overtaken(request));
+            return;
+        }
         String objection = obstacle != null ? obstacle : objectionTo(request, listed);
         String rehearsal = request.rehearsal();
         if (objection != null) refuse(request, objection);
         else if (rehearsal != null) work.answer(rehearse(request, new Location(rehearsal)));
         else
             handOver(request);
-    }
-
-    /** Returns whether another import has finished, in which case the old system must not reopen. */
-    private boolean answerIfOvertaken(Request request) throws IOException {
-        // NewCluster.hasFinished would end the import while the archive is not mounted, which a rehearsal does not need.
-        if (cluster.imported().finished().isEmpty()) return false;
-        work.answer(new Answer(request.id(), Outcome.TOO_LATE, "another import into this cluster has finished"));
-        return true;
     }
 
     /** Does all that can fail before it decides, so that a failure is still a refusal and the old system may reopen. */
@@ -234,7 +230,7 @@ final class Importer implements AutoCloseable {
             cluster.imported().noteLatest(offered, work.scratch());
             Optional<String> objection = new Founders(cluster, work, offered).await(request, report);
             if (objection.isPresent()) {
-                if (!answerIfOvertaken(request)) refuse(request, objection.get());
+                refuse(request, objection.get());
                 return;
             }
             accepted = offered;
@@ -262,8 +258,28 @@ final class Importer implements AutoCloseable {
     }
 
     private void refuse(Request request, String reason) throws IOException {
-        work.answer(new Answer(request.id(), Outcome.REFUSED,
-                reason + (request.rehearsal() == null ? ". The import has not finished" : "")));
+        work.answer(request.rehearsal() == null
+                ? refusalToFinish(request, reason)
+                : new Answer(request.id(), Outcome.REFUSED, reason));
+    }
+
+    /** A refusal lets the old system reopen, so the archive must show that no other import has finished. */
+    private Answer refusalToFinish(Request request, String reason) {
+        try {
+            return cluster.hasFinished()
+                    ? overtaken(request)
+                    : new Answer(request.id(), Outcome.REFUSED, reason + ". The import has not finished");
+        } catch (IOException e) {
+            String cause = describe(e);
+            return new Answer(request.id(), Outcome.UNKNOWN,
+                    (cause.equals(reason) ? reason : reason + ". Also, " + cause)
+                            + ". This import has not finished, but it cannot tell whether another has. Repair the archive,"
+                            + " and run `finish` again. Reopen the old system only if no other import into this cluster was begun");
+        }
+    }
+
+    private static Answer overtaken(Request request) {
+        return new Answer(request.id(), Outcome.TOO_LATE, "another import into this cluster has finished");
     }
 
     private static String describe(Exception failure) {

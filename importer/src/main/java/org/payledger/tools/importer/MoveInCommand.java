@@ -93,6 +93,7 @@ public final class MoveInCommand {
         }
         if (answer.outcome() == Answer.Outcome.REFUSED) throw new CommandFailure("refused: " + answer.text());
         if (answer.outcome() == Answer.Outcome.TOO_LATE) throw new CommandFailure(answer.text(), ExitCode.USAGE);
+        if (answer.outcome() == Answer.Outcome.UNKNOWN) throw new CommandFailure(answer.text(), CommandFailure.UNKNOWN);
         spec.commandLine().getOut().println(answer.text());
     }
 

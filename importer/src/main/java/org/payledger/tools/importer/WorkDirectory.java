@@ -36,7 +36,9 @@ record WorkDirectory(Path root) {
             /** No import has been handed over, so the old system may reopen. */
             REFUSED,
             /** An earlier request has finished the import in another way. */
-            TOO_LATE
+            TOO_LATE,
+            /** This import has not finished, and the archive cannot show whether another has. */
+            UNKNOWN
         }
     }
 

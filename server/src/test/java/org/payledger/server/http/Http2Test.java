@@ -147,6 +147,17 @@ class Http2Test extends ServerFixture {
         return refused;
     }
 
+    /** All are open at once. Each ends once the one before is answered, so none waits in line, however slow the machine is. */
+    @Test
+    void aConnectionHasRoomForAsManyRequestsAsItAnnounces() throws IOException {
+        Http2Wire wire = open(start(limits(100, Limits.DEFAULT.memoryBytes(), LONG)));
+        List<Sent> all = IntStream.range(0, Limits.HTTP2_REQUESTS)
+                .mapToObj(i -> wire.begin("POST", "/echo", false).write("first " + i, false)).toList();
+
+        for (int i = all.size() - 1; i >= 0; i--)
+            assertThat(all.get(i).write(" second " + i, true).answer().body()).isEqualTo("first " + i + " second " + i);
+    }
+
     @Test
     void eachRequestIsJudgedByItsOwnKey() throws IOException {
         Http2Wire wire = open();

@@ -57,7 +57,7 @@ class RegionCommandsTest {
             cluster.nodes().kill(0);
             cluster.awaitStatus(status -> status.path("regions").path(0).path("if_lost").asString().equals("stops"));
             assertThat(TestCluster.command("status", "--dir", root.toString()).out())
-                    .containsPattern("east +following +0 of 1 +0 +the ledger goes on")
+                    .containsPattern("east +down +0 of 1 +0 +the ledger goes on")
                     .containsPattern("west +following +1 of 1 +0 +shards may stop: 0 1");
 
             cluster.run("cluster", "add", site(port + 6, "the south"));

@@ -13,6 +13,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.server.archive.ImportedStates.States;
 import org.payledger.server.objects.Location;
 import org.payledger.server.process.WaitingNode;
@@ -62,11 +64,13 @@ class CutOverTest {
     }
 
     @Test
-    void anArchiveThatIsNotMountedIsARefusal() throws IOException {
+    void anArchiveThatIsNotMountedLeavesTheImportToBeFinishedLater() throws IOException {
         Move move = rehearsed(1);
         Files.move(move.archive(), root.resolve("unmounted"));
         Files.createDirectory(move.archive());
-        assertThat(move.refusalOf(1)).contains("the archive is not mounted");
+        TestCluster.Run run = move.finishWithStandIns(1);
+        assertThat(run.status()).as("the exit status of %s", run).isEqualTo(3);
+        assertThat(run.err()).contains("the archive is not mounted", "This import has not finished");
         assertThat(move.archive()).isEmptyDirectory();
 
         Files.move(root.resolve("unmounted"), move.archive(), StandardCopyOption.REPLACE_EXISTING);
@@ -131,6 +135,26 @@ class CutOverTest {
         }
         TestCluster.Run run = finish.get();
         assertThat(run.status()).as("the exit status of %s", run).isEqualTo(2);
+    }
+
+    /** The second file ends in a refusal of another kind, before the archive is needed. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOvertakenImportSaysThatItCannotTellWhileTheArchiveIsNotMounted(boolean hasLaterFile) throws IOException {
+        Move move = rehearsed(1);
+        if (hasLaterFile) move.write(2, LATER);
+        try (NewCluster cluster = NewCluster.open(move.dir())) {
+            cluster.imported().finish(new States(move.commit().importId() + 1, 1, List.of(), 1));
+        }
+        Files.move(move.archive(), root.resolve("unmounted"));
+        Files.createDirectory(move.archive());
+
+        TestCluster.Run run = move.finish(1);
+        assertThat(run.status()).as("the exit status of %s", run).isEqualTo(3);
+        assertThat(run.err()).contains("cannot tell whether another has", "the archive is not mounted");
+
+        Files.move(root.resolve("unmounted"), move.archive(), StandardCopyOption.REPLACE_EXISTING);
+        assertThat(move.finish(1).status()).isEqualTo(2);
     }
 
     @Test

@@ -70,6 +70,26 @@ final class SlowMachineTest {
         }
     }
 
+    /** {@code HardshipTest} stops a real node in this way, but hides the load of the machine that it runs on. */
+    @ParameterizedTest
+    @CsvSource({"1, true", "8, false"})
+    void aNodeThatKeepsStallingLosesItsCallersUnlessItsNeighboursAreStarvedToo(int starvedMillisOfTen,
+            boolean losesCallers) {
+        try (var script = new Script(1)) {
+            Cluster cluster = script.cluster;
+            script.runFor(40);
+            SimulatedProcess stalling = requireNonNull(cluster.machine(0).process());
+            for (int tick = 0; tick < 20 * 70; tick++) {
+                if (tick % 70 == 0) stalling.pause();
+                if (tick % 70 == 60) stalling.resume();
+                for (int neighbour : List.of(1, 2))
+                    requireNonNull(cluster.machine(neighbour).process()).starve(Duration.ofMillis(starvedMillisOfTen));
+                cluster.scheduler.runFor(Duration.ofMillis(10));
+            }
+            assertThat(tooSlowForCallers(cluster)).isEqualTo(losesCallers ? List.of(0) : List.of());
+        }
+    }
+
     @Test
     void aLeaderThatGetsAThirdOfItsCoreInShortTurnsHandsOverWithinASecondAndOnlyOnce() {
         try (var script = new Script(1)) {

@@ -16,7 +16,7 @@ import org.payledger.server.cluster.api.ClusterStatus.Shard;
  * A region's part of the status, and what its loss would do at this moment.
  *
  * @param listed false for a zone that is not a region, and still holds replicas
- * @param leading whether callers are sent there
+ * @param leading whether callers are sent there, and some node of it is up
  * @param ifLost {@link #SERVES}, {@link #STOPS} or {@link #LOSES_PAYMENTS}
  * @param shardsAtRisk those that might not go on without it
  */
@@ -47,8 +47,10 @@ public record RegionStatus(String name, boolean listed, boolean leading, int nod
                 .toList();
         boolean hasMajority = atRisk.stream().map(shard -> voters(map, shard, reports))
                 .anyMatch(voters -> 2 * outside(zone, map, voters) < voters.size());
-        return new RegionStatus(zone, regions.order().contains(zone), regions.leading().equals(zone), nodes.size(),
-                (int) nodes.stream().filter(reports::containsKey).count(),
+        int up = (int) nodes.stream().filter(reports::containsKey).count();
+        // The map cannot record another leading region while shard 0 has no leader.
+        return new RegionStatus(zone, regions.order().contains(zone), up > 0 && regions.leading().equals(zone),
+                nodes.size(), up,
                 (int) shards.stream().filter(shard -> nodes.stream().anyMatch(node -> node.equals(shard.leader())))
                         .count(),
                 hasMajority ? LOSES_PAYMENTS : atRisk.isEmpty() ? SERVES : STOPS,

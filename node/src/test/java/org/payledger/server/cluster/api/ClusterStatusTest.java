@@ -61,6 +61,15 @@ class ClusterStatusTest {
     }
 
     @Test
+    void aRegionWithNoNodeUpIsNotLeading() {
+        ClusterMap map = MAP.withRegions(List.of("zone-0", "zone-1", "zone-2"));
+        assertThat(ClusterStatus.of(map, SICK, 0, List.of(LEADER, SICK), null).regions()).map(RegionStatus::leading)
+                .containsExactly(true, false, false);
+        assertThat(ClusterStatus.of(map, SICK, 0, List.of(SICK), null).regions()).map(RegionStatus::leading)
+                .containsExactly(false, false, false);
+    }
+
+    @Test
     void namesTheRemedyForAShardThatWaitsForASilentNode() {
         assertThat(STATUS.problems()).filteredOn(problem -> problem.contains("waits for")).singleElement().asString()
                 .startsWith("Shard 1 waits for the nodes [2]").contains("force-quorum` on one of the nodes [0, 1]");
