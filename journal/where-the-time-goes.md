@@ -64,3 +64,6 @@ The goals of 5 and 20 s are far off. Cold code served no more than was offered f
 3. The hosts were too uneven for that. Do steps of two seconds, compared in pairs, tell the rules apart, and do the heavy roles now leave the slow machines?
 4. After all 24 machines lose power at the peak, with 60 million accounts, when do they answer, and when is the backlog clear? Only separate machines lose unsynced writes.
 5. Does a cluster in three regions lose or double anything when each in turn loses power and its links, at the peak, with TLS and an S3 archive? Three machines of four cores answer that.
+6. What is this release's ratio to TigerBeetle on three machines of one core, and of four? On one machine the replicas would share a disk and pay nothing for packets.
+7. At the brief's size, how do the release and 0.7.0 compare in three alternating pairs, and are all balances right after a loss of all power now that the generator is mended?
+8. What rate do 96 machines hold with p99 within 100 ms?
