@@ -48,6 +48,7 @@ its test. Those that are still open say so.
 | [Stalls and work on a leader's loop](leaders-loop.md) | A worker keeps memory ready, and three shards stay the default |
 | [One round trip for a step](one-round-trip.md) | A follower of three commits by itself, and questions travel with the log |
 | [Benching](benching.md) | A silent voter stops counting in two committed steps, and an unsure one may then take its place |
+| [Elections beside a live leader](false-alarms.md) | Replicas wait longer from the second false alarm |
 | [The kept log](kept-log.md) | A short absence does not end in a copy |
 | [Reviewing old losses](reviewing-old-losses.md) | A shard that an older release forced ties its old results to their keys again, while it serves |
 | [Mending after a forced quorum](mending.md) | Parts and homes tell each other what they remember |
