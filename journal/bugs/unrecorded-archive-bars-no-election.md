@@ -21,7 +21,7 @@ before shard 0 recorded the identity. `cluster archive` and a takeover record it
 
 **Cost.** A new cluster whose archive is wrongly set stays down after its first full stop, until `skip-archive`. The status says so.
 
-**What is left.** Nodes that have no identity in their map take a bare mount point for an archive that has yet to be begun, and find no fence there. Nothing that they hold tells the two apart. The fault model says so.
+**What is left.** Such nodes could still [take an empty store for the archive](bare-mount-point-passes-for-new-archive.md).
 
 **A wrong guess.** The stranding seemed not to be listed. It was raised at 62.5 s of the seed, but the list needs every shard, and the judge accepts a stranding only while each has a leader. The judge was left as it is.
 

@@ -178,7 +178,8 @@ final class Peers {
 
     private CompletableFuture<byte[]> answer(Question question) {
         return switch (question) {
-            case Look look -> loop.offload(Loop.Workers.URGENT, () -> Codec.of(Seen.class).encode(see(look.location)));
+            case Look look -> loop.offload(Loop.Workers.URGENT,
+                    () -> Codec.of(Seen.class).encode(new Seen(identityAt(look.location))));
             case Suspend suspend -> {
                 ShardHost host = hosts.get(suspend.shard);
                 if (host != null) host.replica().appliedLog().suspend(suspend.history);
@@ -205,12 +206,13 @@ final class Peers {
         };
     }
 
-    private Seen see(String location) throws IOException {
+    /** The identity of the archive that this node finds at a location, if it finds one. It blocks. */
+    @Nullable
+    Long identityAt(String location) throws IOException {
         try {
-            return new Seen(
-                    new ClusterArchive(volumes.storeAt(location), maps.current().cluster()).origin().identity());
+            return new ClusterArchive(volumes.storeAt(location), maps.current().cluster()).origin().identity();
         } catch (BadObject _) {
-            return new Seen(null);
+            return null;
         }
     }
 }

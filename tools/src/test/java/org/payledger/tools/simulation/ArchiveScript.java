@@ -137,6 +137,11 @@ final class ArchiveScript implements AutoCloseable {
 
     /** The same, once something has been done to that cluster. */
     long balanceAt(RestorePoint point, Consumer<Cluster> first) {
+        return balanceAt(store, point, first);
+    }
+
+    /** The same for any archive with that account. */
+    static long balanceAt(SimulatedStore store, RestorePoint point, Consumer<Cluster> first) {
         var simulation = new Simulation(2);
         var random = new SplittableRandom(3);
         try (var diary = new Diary(simulation.scheduler(), _ -> {})) {

@@ -6,11 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.objects.ObjectStore;
 import org.payledger.server.shipping.ArchiveTerms;
 import org.payledger.simulator.Simulation;
+import org.payledger.testkit.KnownIssue;
 import org.payledger.tools.chaos.history.Operation.Transfer;
 
 /** As {@link PartedFencesTest}, but the nodes are lost before the cluster map has recorded the archive's identity. */
@@ -47,20 +52,7 @@ final class UnrecordedArchiveTest {
         try (var archive = new ArchiveScript(Plan.calm())) {
             Script script = archive.script;
             Cluster cluster = archive.cluster;
-            IntStream.range(0, 4).forEach(id -> archive.bucket.failing.put(id, 1.0));
-            script.kill(2);
-            script.add(0, 3, 2);
-            script.awaitWell();
-            archive.bucket.failing.remove(cluster.leadersOf(0).getFirst());
-            archive.depositAndShip();
-            assertThat(requireNonNull(cluster.map().archive()).identity()).isNull();
-            script.kill(0, 1, 3);
-            List.of(0, 1, 3).forEach(id -> archive.bucket.failing.put(id, 1.0));
-            archive.bucket.failing.remove(2);
-            script.start(2);
-            archive.ask(2, 0);
-            script.forceWithMap(2, 0);
-            assertThat(script.callers.await(withdrawal("here")).succeeded()).isTrue();
+            payOnASurvivor(archive);
 
             cluster.isolate(2);
             script.start(0, 1, 3);
@@ -71,6 +63,33 @@ final class UnrecordedArchiveTest {
             assertThat(there.join().succeeded()).as("a second payment of the same money").isFalse();
             assertThat(cluster.leadersOf(0)).containsExactly(2);
             assertThat(List.of(0, 1, 3)).anyMatch(id -> script.problem(id, 0).contains("skip-archive"));
+        }
+    }
+
+    @Test
+    void lostNodesThatReturnToEmptyMountPointsDoNotPayBesideTheSurvivor() throws IOException {
+        assertNoSecondPaymentWith(_ -> new SimulatedStore(() -> 0));
+    }
+
+    @Test
+    @KnownIssue(symptom = "a second payment of the same money.*but was true")
+    void lostNodesThatReturnToOneEmptyStoreDoNotPayBesideTheSurvivor() throws IOException {
+        var shared = new SimulatedStore(() -> 0);
+        assertNoSecondPaymentWith(_ -> shared);
+    }
+
+    @Test
+    void aClusterThatStopsBeforeItHasBegunItsArchiveStartsOnceThatWorks() throws IOException {
+        try (var archive = new ArchiveScript(Plan.calm())) {
+            archive.cluster.ids().forEach(id -> archive.bucket.failing.put(id, 1.0));
+            archive.deposit();
+            archive.script.kill(0, 1, 2);
+            assertThat(archive.store.objects).isEmpty();
+            archive.bucket.failing.clear();
+
+            archive.script.start(0, 1, 2);
+
+            assertThat(archive.balanceAfterADeposit()).isEqualTo(2);
         }
     }
 
@@ -88,6 +107,49 @@ final class UnrecordedArchiveTest {
             assertThat(cluster.await(() -> !cluster.leadersOf(0).isEmpty(), Duration.ofSeconds(30))).isTrue();
             assertThat(cluster.map().archive()).isNotNull();
         }
+    }
+
+    /** The lost nodes come back twice, since by then they have begun an archive in the store that they found. */
+    private static void assertNoSecondPaymentWith(IntFunction<ObjectStore> emptyStore) throws IOException {
+        try (var archive = new ArchiveScript(Plan.calm())) {
+            Script script = archive.script;
+            payOnASurvivor(archive);
+            Map<Integer, ObjectStore> found = new TreeMap<>(Map.of(2, archive.store));
+            archive.bucket.apart.put(Bucket.SETTINGS.location(), id -> found.computeIfAbsent(id, emptyStore::apply));
+
+            archive.cluster.isolate(2);
+            for (int round = 0; round < 2; round++) {
+                script.start(0, 1, 3);
+                script.runFor(30);
+                var there = script.callers.once(0, withdrawal("there"));
+                script.runFor(30);
+
+                assertThat(there.join().succeeded()).as("a second payment of the same money").isFalse();
+                assertThat(archive.cluster.leadersOf(0)).containsExactly(2);
+                assertThat(List.of(0, 1, 3)).anyMatch(id -> script.problem(id, 0).contains("Mount the same"));
+                script.kill(0, 1, 3);
+            }
+        }
+    }
+
+    /** Loses the nodes 0, 1 and 3, and pays out the whole balance on node 2, which is forced from the archive. */
+    private static void payOnASurvivor(ArchiveScript archive) throws IOException {
+        Script script = archive.script;
+        Cluster cluster = archive.cluster;
+        IntStream.range(0, 4).forEach(id -> archive.bucket.failing.put(id, 1.0));
+        script.kill(2);
+        script.add(0, 3, 2);
+        script.awaitWell();
+        archive.bucket.failing.remove(cluster.leadersOf(0).getFirst());
+        archive.depositAndShip();
+        assertThat(requireNonNull(cluster.map().archive()).identity()).isNull();
+        script.kill(0, 1, 3);
+        List.of(0, 1, 3).forEach(id -> archive.bucket.failing.put(id, 1.0));
+        archive.bucket.failing.remove(2);
+        script.start(2);
+        archive.ask(2, 0);
+        script.forceWithMap(2, 0);
+        assertThat(script.callers.await(withdrawal("here")).succeeded()).isTrue();
     }
 
     private static Transfer withdrawal(String key) {

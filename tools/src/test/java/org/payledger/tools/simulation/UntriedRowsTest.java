@@ -19,8 +19,10 @@ import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.Table;
+import org.payledger.server.archive.RestorePoint;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.shipping.CopyRequest;
+import org.payledger.testkit.KnownIssue;
 
 /** Requests that need a wrong row arrive just as its replica begins to serve as the sole source. */
 final class UntriedRowsTest extends DivergenceScript {
@@ -142,6 +144,25 @@ final class UntriedRowsTest extends DivergenceScript {
         assertThat(answersOf(List.of(start(survivor, bobPays("again", 400))))).as("the payments from an empty account")
                 .noneMatch(Outcome.Applied.class::isInstance);
         assertThat(host(survivor).fitness().problem()).contains("refuses all requests");
+    }
+
+    @Test
+    @KnownIssue(symptom = "the payee's restored balance.*1400")
+    void aRestoreDoesNotBringBackSuchAWrite() throws IOException {
+        keepBobsSpentBalance();
+        copyFromTheLeader(followers.getFirst());
+        var changed = requireNonNull(cluster.up(leader)).change(map -> map.withArchive(Bucket.SETTINGS));
+        cluster.demand("an archived checkpoint", () -> !cluster.bucket.store.namesWith(".manifest").isEmpty());
+        cluster.scheduler.runFor(Duration.ofSeconds(10));
+        assertThat(changed).isCompleted();
+        cluster.machine(followers.getLast()).kill();
+        assertUnanswered(bobPays("again", 400));
+        cluster.scheduler.runFor(Duration.ofSeconds(10));
+
+        RestorePoint newest = cluster.bucket.planner(cluster.map()).orElseThrow().newest().point();
+
+        assertThat(ArchiveScript.balanceAt(cluster.bucket.store, newest, _ -> {})).as("the payee's restored balance")
+                .isEqualTo(1_000);
     }
 
     @Test
