@@ -296,7 +296,7 @@ final class Inspection {
 
     /** Makes later views hold everything that the shard has committed so far. */
     private void catchUp() {
-        leastClock = site.ask(gateway -> gateway.status(shard)).join().clock();
+        leastClock = PatientCalls.ask(site, gateway -> gateway.status(shard)).join().clock();
     }
 
     private void inView(Consumer<StoreView> step) {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Codec;
 import org.payledger.codec.Exact;
@@ -173,9 +174,12 @@ final class Rights {
                 });
     }
 
-    private static CompletableFuture<List<String>> compare(Site site, Comparison comparison) {
-        List<String> wrong = new ArrayList<>();
-        return site.ask(gateway -> comparison.run(gateway, wrong)).thenApply(_ -> wrong);
+    private CompletableFuture<List<String>> compare(Site site, Comparison comparison) {
+        Function<Gateway, CompletableFuture<List<String>>> call = gateway -> {
+            List<String> wrong = new ArrayList<>();
+            return comparison.run(gateway, wrong).thenApply(_ -> wrong);
+        };
+        return thorough ? PatientCalls.ask(site, call) : site.ask(call);
     }
 
     /**

@@ -155,11 +155,12 @@ final class Verification {
     }
 
     private List<Integer> forcedQuorums(int ifSilent) {
-        return ofEachShard(shard -> site.ask(gateway -> gateway.forcedQuorums(shard)).exceptionally(_ -> ifSilent));
+        return ofEachShard(
+                shard -> PatientCalls.ask(site, gateway -> gateway.forcedQuorums(shard)).exceptionally(_ -> ifSilent));
     }
 
     private List<Mending> mendings() {
-        return ofEachShard(shard -> site.ask(gateway -> Janitor.hasMended(gateway, shard))
+        return ofEachShard(shard -> PatientCalls.ask(site, gateway -> Janitor.hasMended(gateway, shard))
                 .thenApply(mended -> mended ? Mending.NONE : Mending.DUE).exceptionally(_ -> Mending.UNKNOWN));
     }
 
@@ -202,7 +203,7 @@ final class Verification {
     /** After a forced quorum or a restore, slots may still be on their way to where a settled map has them. */
     private boolean areInPlace(SlotMap owners, int shards) {
         return IntStream.range(0, shards)
-                .mapToObj(shard -> site.ask(gateway -> SlotOwners.astray(gateway, shard, owners)))
+                .mapToObj(shard -> PatientCalls.ask(site, gateway -> SlotOwners.astray(gateway, shard, owners)))
                 .toList().stream().allMatch(astray -> astray.join().isEmpty());
     }
 

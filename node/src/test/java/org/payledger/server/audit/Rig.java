@@ -16,11 +16,13 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Encoder;
 import org.payledger.consensus.Origin;
 import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.gateway.janitor.Janitor;
 import org.payledger.ledger.model.Ids;
 import org.payledger.ledger.model.LedgerRules;
@@ -65,6 +67,8 @@ final class Rig implements AutoCloseable {
         /** After how many reads each new view is taken back. */
         volatile IntSupplier viewLife = () -> Integer.MAX_VALUE;
         final Map<Integer, Boolean> suspected = new ConcurrentHashMap<>();
+        /** Which of its calls find the shard full. */
+        volatile Predicate<Object> isFullFor = _ -> false;
         volatile boolean behind;
         volatile boolean down;
         volatile boolean removed;
@@ -109,9 +113,9 @@ final class Rig implements AutoCloseable {
          * this machine is, no replica hears of the view's time too late.
          */
         private void tickPast(int shard, long timeMicros) {
-            while (ask(caller -> caller.status(shard)).join().clock() <= timeMicros) {
+            while (onGateway(caller -> caller.status(shard)).join().clock() <= timeMicros) {
                 LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20));
-                ask(Gateway::snapshot).join();
+                onGateway(Gateway::snapshot).join();
             }
         }
 
@@ -256,7 +260,9 @@ final class Rig implements AutoCloseable {
 
         @Override
         public <T> CompletableFuture<T> ask(Function<Gateway, CompletableFuture<T>> call) {
-            return CompletableFuture.completedFuture(gateway).thenComposeAsync(call, loop);
+            return isFullFor.test(call)
+                    ? CompletableFuture.failedFuture(Unavailable.ofFull(0, "has too much waiting"))
+                    : onGateway(call);
         }
     }
 
@@ -322,7 +328,11 @@ final class Rig implements AutoCloseable {
     }
 
     <T> T call(Function<Gateway, CompletableFuture<T>> call) {
-        return nodes.getFirst().ask(call).join();
+        return onGateway(call).join();
+    }
+
+    private <T> CompletableFuture<T> onGateway(Function<Gateway, CompletableFuture<T>> call) {
+        return CompletableFuture.completedFuture(gateway).thenComposeAsync(call, loop);
     }
 
     void moveSlots(int from, int to, int target) {

@@ -9,6 +9,9 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
@@ -41,6 +44,18 @@ class VerificationTest extends AuditedLedger {
         Verification.Report report = rig.verify();
         assertThat(report.findings()).isEmpty();
         assertThat(report.unchecked()).containsExactly("The keys: slots were moving between shards.");
+    }
+
+    /** A call's class stands for the place that makes it. The first few calls from each place are refused once. */
+    @Test
+    void aVerificationGoesOnWhereverAFullShardRefusesIt() {
+        Map<Class<?>, Set<Object>> refused = new ConcurrentHashMap<>();
+        rig.nodes.forEach(node -> node.isFullFor = call -> {
+            Set<Object> alike = refused.computeIfAbsent(call.getClass(), _ -> ConcurrentHashMap.newKeySet());
+            return alike.size() < 2 * Rig.SHARDS && alike.add(call);
+        });
+        assertThat(verify()).isEmpty();
+        assertThat(refused).isNotEmpty();
     }
 
     @Test
