@@ -193,7 +193,7 @@ final class TermsCheck {
             Views.Transaction record = step.commit().transaction();
             boolean isPayment = payments.withId(record.id()) != null;
             if (isPayment) days.put(record.id(), dayOf(step.commit()));
-            if (isPayment && upgrade.mayComeAfter(step.commit())) doubted.add(record.id());
+            if (isPayment && upgrade.mayBeFromBefore(step.commit())) doubted.add(record.id());
             String payment = step.commit().cause() instanceof Operation.Refund refund
                     ? refund.payment()
                     : isPayment ? record.id() : record.payment();

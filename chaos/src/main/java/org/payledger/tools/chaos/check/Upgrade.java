@@ -38,7 +38,7 @@ final class Upgrade {
     }
 
     /** Whether a record may be from before an upgrade that the run is known to have made. */
-    boolean mayComeAfter(Commit commit) {
+    boolean mayBeFromBefore(Commit commit) {
         return earlierRecords.contains(commit.transaction().id());
     }
 
