@@ -27,4 +27,6 @@ Once two of its sweeps show that something was really spent, a debit has run bes
 
 The fuzzer then flagged no payout in 7,891 seeds. Before, it flagged 4 in the first 4,264, though it also flags those beside a refund, which the manual allows.
 
-**What is left.** A steady stream of multi-leg debits that are granted rights, and are then refused for another leg, can make a payout get 503.
+**What is left.** A steady stream of multi-leg debits that are granted rights, and are then refused for another leg, can make a payout get 503
+(`AbandonedAttemptsTest.debitsThatAreRefusedForAnotherLegDoNotStarveThePayout`). A tester, a model, ran such rivals for 15 s on three nodes, once for each case. Beside 3, 8 and 16 of them,
+the longest payout took 1.9 s, 4.5 s, and until they stopped. Release 0.7.0 took under 0.5 s in each. The rule was left, since too little time remained to test another.

@@ -1,13 +1,17 @@
 package org.payledger.ledger.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.codec.Exact;
+import org.payledger.ledger.model.Leg;
+import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
@@ -16,6 +20,7 @@ import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Counters;
 import org.payledger.ledger.protocol.Evidence;
 import org.payledger.ledger.protocol.Reply;
+import org.payledger.testkit.KnownIssue;
 
 /** An attempt at a debit may still move rights after another was answered. That must not lower an {@code up_to} payout. */
 final class AbandonedAttemptsTest extends TermsScript {
@@ -102,6 +107,26 @@ final class AbandonedAttemptsTest extends TermsScript {
             default -> List.of();
         };
         return evidence.stream().anyMatch(item -> item instanceof Evidence.Sold || item instanceof Evidence.Swept);
+    }
+
+    /** Each rival is granted some of the shop's rights, and spends none. */
+    @Test
+    @KnownIssue(symptom = "the payout's failure.*too contended")
+    void debitsThatAreRefusedForAnotherLegDoNotStarveThePayout() {
+        soldOn(1, 100);
+        fund(false, 0);
+        var doomed = new Operation.Legs(List.of(new Leg(payer(1), USD, -100), new Leg(shop, USD, -7),
+                new Leg(customer(2, 0), USD, -5), new Leg(BANK, USD, 112)), Metadata.NONE);
+        var swept = port.hold(0, this::followsASweep);
+        var payout = payOutEverything();
+        var ended = payout.handle((_, _) -> true);
+        while (world.await(CompletableFuture.anyOf(swept, ended)) instanceof Runnable release) {
+            assertRefused(doomed);
+            swept = port.hold(0, this::followsASweep);
+            release.run();
+        }
+        assertThat(catchThrowable(payout::join)).as("the payout's failure").isNull();
+        assertThat(amountOf(payout)).isBetween(1093L, 1100L);
     }
 
     /** Gives the home 1,000 that are payable. Any earlier sales are past the delay. */

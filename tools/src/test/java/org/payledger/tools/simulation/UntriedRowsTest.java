@@ -12,6 +12,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Operation;
@@ -21,6 +23,7 @@ import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.Table;
 import org.payledger.server.archive.RestorePoint;
 import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.shipping.ArchiveTerms;
 import org.payledger.server.shipping.CopyRequest;
 import org.payledger.testkit.KnownIssue;
 
@@ -192,11 +195,62 @@ final class UntriedRowsTest extends DivergenceScript {
     }
 
     @Test
+    @KnownIssue(symptom = "the sound replica has become a copy.*but was true")
+    void aSoundReplicaThatReturnsLateIsNotOverwrittenByTheWrongRow() {
+        int sound = stopTheShardFarAheadOfItsSoundReplica(false);
+        cluster.start(sound);
+        cluster.scheduler.runFor(Duration.ofMinutes(1));
+        assertThat(host(sound).replica().origin().isCopy()).as("the sound replica has become a copy").isFalse();
+    }
+
+    /** The runbook's way around that. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aKeptCopyOfThatReplicaCanBeForced(boolean hasArchive) {
+        int sound = stopTheShardFarAheadOfItsSoundReplica(hasArchive);
+        var kept = cluster.machine(sound).disk().snapshot();
+        cluster.start(sound);
+        cluster.scheduler.runFor(Duration.ofMinutes(1));
+        cluster.ids().forEach(node -> cluster.machine(node).kill());
+        cluster.machine(sound).disk().restore(kept);
+        cluster.invariants.excuseLoss(sound);
+        cluster.lostWrites = true;
+        cluster.start(sound);
+        cluster.scheduler.runFor(Duration.ofSeconds(10));
+        List<Integer> twins = List.of(leader, followers.getFirst());
+        cluster.requestForce(sound, 0, twins, cluster.map(), ArchiveTerms.WITHOUT);
+        cluster.demand("the forcing", () -> host(sound).replica().status().forcedQuorums() > 0);
+        twins.forEach(cluster::start);
+        cluster.demand("a cluster that is well", cluster::isWell);
+        cluster.scheduler.runFor(Duration.ofSeconds(20));
+        assertThat(balanceOfBob()).isZero();
+        assertThat(call(gateway -> gateway.account("ann")).orElseThrow().available().longValueExact()).isEqualTo(1_000);
+    }
+
+    @Test
     void anUnconfirmedWriteIsAnsweredOnceTheRowsAreFoundSound() {
         copyFromTheLeader(followers.getFirst());
         cluster.machine(followers.getLast()).kill();
         assertThat(call(bobPays("once", 400))).isInstanceOf(Outcome.Applied.class);
         assertThat(balanceOfBob()).isEqualTo(100);
+    }
+
+    /** Returns that replica, which is down. The other two share a wrong row, and have dropped the log that it needs. */
+    private int stopTheShardFarAheadOfItsSoundReplica(boolean hasArchive) {
+        keepBobsSpentBalance();
+        copyFromTheLeader(followers.getFirst());
+        if (hasArchive) {
+            var changed = requireNonNull(cluster.up(leader)).change(map -> map.withArchive(Bucket.SETTINGS));
+            cluster.demand("an archived checkpoint", () -> !cluster.bucket.store.namesWith(".manifest").isEmpty());
+            cluster.scheduler.runFor(Duration.ofSeconds(10));
+            assertThat(changed).isCompleted();
+        }
+        cluster.machine(followers.getLast()).kill();
+        assertUnanswered(bobPays("again", 400));
+        for (int round = 0; round < 3; round++)
+            restartFromCheckpoints(List.of(leader, followers.getFirst()));
+        assertThat(host(cluster.leadersOf(0).getFirst()).fitness().problem()).contains("refuses all requests");
+        return followers.getLast();
     }
 
     private void restartFromCheckpoints(List<Integer> nodes) {
