@@ -981,8 +981,8 @@ Models that wrote none of these changes read them, except where a row says other
 | `WrongRowInAMoveTest` | It looks for the fourth voter every 0.5 ms, since that moment had become shorter than its 20 ms | As the reader proposed |
 | `AccessTest` | It asks `can-stop` before each kill, where `cluster wait` had passed too early | As the reader proposed |
 | `ProofTest`, `DamagedStoreTest`, `DownloadTest`, `EvictedHistoryTest` and the store's `Model` | Their set-up follows new interfaces | As strict |
-| The audit's tests of notes | One overflows the notes with holds, and one checks a further round | Not read by another |
-| The invariant "A store keeps its proof" | It excuses a shard with a copy from the archive, and one test's planted finding | A reader found a wider excuse, which was narrowed to this. Nobody read the result |
+| The audit's tests of notes | One overflows the notes with holds, and one checks a further round | As strict |
+| The invariant "A store keeps its proof" | It excuses a shard with a copy from the archive, and one test's planted finding | A reader found a wider excuse, which was narrowed to this. A later reader found it **looser** than at first, and sound |
 | `Plan.logRoomBytes` | Only seeds from 100,000,000,000 keep old log | As the reader proposed, since half of the earlier seeds had stopped making copies |
 
 ## With payout terms, early restores and HTTP/2
@@ -994,10 +994,26 @@ Models that wrote none of these changes read them, except where a row says other
 | `LostFirstMoveTest`, `ForcedGrowthTest` | A count of shards now includes a forced one without slots, so their set-up looks at the slots | As strict |
 | `ImportCrashTest` and its `Move` | Stand-in nodes report that they hold the final states | As strict, but its crash points now vary with timing |
 | `Durability.checkStore`, `Backups.check` | A stub may stand for a file that is still remote, and half of the seeds also restore early | As strict, and stricter |
-| `RemoteHistoryTest` | It is new, and excuses read errors because its source goes down | **The excuse is never lifted** |
-| The judges of refusals and payments | They know payout terms, `keep_fee` and `confirmed` | As strict without those. **With them there are gaps:** a false 402 after midnight passes, so does a missing `owed` or `pending`, seeds with an upgrade skip the check of overpaying, and no test shows that `TermsCheck` can fail |
+| `RemoteHistoryTest` | It is new, and excuses read errors because its source goes down | The excuse was never lifted. It now holds only while the source is down, which a second reader found stricter |
+| The judges of refusals and payments | They know payout terms, `keep_fee` and `confirmed` | As strict without those. A reader found four gaps with them, which were closed later, and another reader found the result stricter |
 | `UnmatchedCheck` | A refund that was answered as an exception must stay listed if nothing tells its charge's outcome ([why](bugs/judge-refuses-a-waiting-refund.md)) | Sound |
 | The benchmark's final check | Other generators hand in ranges ([why](bugs/generators-hand-in-only-acknowledged.md)) | As strict if nothing was given up |
-| `StripeMovesTest`, `UntriedRowsTest`, `SoleFuzzTest` | Known issues were fixed, and a tester's fuzzer joined the suite | As strict, or stricter. The fuzzer passes if nothing answers |
+| `StripeMovesTest`, `UntriedRowsTest`, `SoleFuzzTest` | Known issues were fixed, and a tester's fuzzer joined the suite | As strict, or stricter. The fuzzer passed if nothing answered, and now demands an answer |
 | `ArchiveIdentityTest.itListsAGap…` | It asked for the status under 10 ms before the leader had heard of its own upload, and got the earlier, true range. It now waits until the leader reports that time | As strict |
-| `RegionsTest.aPaymentTakesTwoRoundTrips…` | Its third quartile went from 34 to 35 ms, past its limit. Six seeds gave 34 to 41 at d5cbf585 and 34 to 43 now, with the same mean. The limit of 34 is now on the median, and the quartile's is 35 | **Looser by 1 ms.** Not read by another |
+| `RegionsTest.aPaymentTakesTwoRoundTrips…` | Its third quartile went from 34 to 35 ms, past its limit. Six seeds gave 34 to 41 at d5cbf585 and 34 to 43 now, with the same mean. The limit of 34 is now on the median, and the quartile's is 35 | **Looser by 1 ms,** as a later reader confirmed. The quartile still rules out a third round trip |
+
+## Before the release of 0.8.0
+
+Most of these had failed on a host that lost a third of its processor time. [The entry on CI](ci.md) has the causes. Models that wrote none of the changes read them.
+
+| Test | Change | The reader's verdict |
+|---|---|---|
+| `HardshipTest.aNodeThatKeepsStalling…` | Its nodes ignore stalls under 500 ms, so that the host's own load does not make the neighbours look stalled | **Looser.** The reader added a simulated case with the same throttle. Short stalls of real processes are no longer checked there |
+| `Http2Test.eachOfManyInterleaved…` | It resends what gets 429 | **Looser.** A new test demands 4,096 open streams with no refusal. That a burst gets no 429 is unchecked |
+| `Http2OverTlsTest` | It resends what gets 429 or 503 | **Looser,** and sound. Bodies, replays and the balance are checked as before |
+| `ManyShardsTest.aNodeWithASmallHeap…` | Its limit went from 240 s to 1,200, with 60 s for each batch | As strict on the heap and the answers. **Looser** on time |
+| `Http2Test.unreadAnswersStayWithinTheMemory` | It hung when the server stopped reading a full socket, as it should. It is now two tests | As strict |
+| `HealerTest.anotherNode…`, and the audit's `Rig` | They wait before their fake clocks leap | As strict |
+| `StripeNamesTest.aMoveThatWasSavedBeforeVersion8…` | It had expected a bug, and now has two cases | As strict |
+| `BalanceCheck`, `TermsCheck`, `ListingCheck`, `BackOfficeCheck` | An `up_to` payout that took half of what was due had passed. They now demand all of it, and `owed` and `pending` | Stricter |
+| `CutOverTest`, `RegionCommandsTest` | They expect exit code 3 where an import cannot tell that it was overtaken, and `down` for a dead region | As strict, for changed promises |
