@@ -2057,7 +2057,6 @@ components:
         status: {type: integer}
         detail: {type: string}
         retryable: {type: boolean}
-        shard: {type: integer, description: 'With a 429, the shard that had no room, if one was the cause.'}
         code:
           type: string
           enum: [invalid_request, unauthorized, forbidden, not_found, method_not_allowed, too_large, insufficient_funds,

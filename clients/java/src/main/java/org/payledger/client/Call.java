@@ -40,7 +40,6 @@ final class Call<T> {
     private volatile @Nullable Outcome<T> decided;
     private volatile Deadlines.@Nullable Place watched;
     private volatile @Nullable Problem lastProblem;
-    private volatile @Nullable Runnable freePlace;
     /** Only the latest attempt changes these, and each is handed to the next through an executor or a lock. */
     private int unsettledAttempts;
     private Set<URI> rejectedBy = Set.of();
@@ -73,17 +72,6 @@ final class Call<T> {
 
     boolean hasEnded() {
         return decided != null || ended != 0;
-    }
-
-    /** Whether the ledger has said yes or no. */
-    boolean isSettled() {
-        return decided != null && !(decided instanceof Outcome.Unknown);
-    }
-
-    /** Has a task run, once or twice, when it ends. It replaces any earlier one. If it returns false, it has ended, and the task may not run. */
-    boolean freeAtEnd(Runnable task) {
-        freePlace = task;
-        return !hasEnded();
     }
 
     CompletableFuture<Outcome<T>> outcome() {
@@ -159,15 +147,7 @@ final class Call<T> {
 
     /** Fixes the outcome, unless it has one. If it returns true, the caller must see to {@link #deliver}. */
     boolean decide(Outcome<T> result) {
-        if (!DECIDED.compareAndSet(this, null, result)) return false;
-        // Delivery may have to wait for callbacks, which may be waiting for this place.
-        freePlace();
-        return true;
-    }
-
-    private void freePlace() {
-        Runnable free = freePlace;
-        if (free != null) free.run();
+        return DECIDED.compareAndSet(this, null, result);
     }
 
     /** Completes the future, if the outcome is fixed. */
@@ -186,7 +166,6 @@ final class Call<T> {
         if (!ENDED.compareAndSet(this, 0, 1)) return;
         unwatch();
         whenEnded.run();
-        freePlace();
     }
 
     private void tryAgain(Reply reply, Runnable retry) {

@@ -9,9 +9,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
-import org.payledger.client.model.NewHold;
-import org.payledger.client.model.NewPayment;
-import org.payledger.client.model.NewTransfer;
 import org.payledger.client.model.Notification;
 import org.payledger.client.model.Problem;
 
@@ -65,14 +62,8 @@ final class Dispatcher {
         JsonText item = Bodies.item(new JsonText(USUAL_WRITE_BYTES), path, key, body);
         if (!pendingWrites.admit()) return overloaded(pendingWrites);
         Call<T> call = new Call<>(transport, timeout, shape, pendingWrites.end);
-        new Write(call, target, payerOf(body), whenResent, item, shape.equals(Shape.ID)).send();
+        new Write(call, target, whenResent, item, shape.equals(Shape.ID)).send();
         return call.outcome();
-    }
-
-    private static @Nullable String payerOf(Object body) {
-        if (body instanceof NewPayment payment) return payment.customer();
-        if (body instanceof NewTransfer transfer) return transfer.from();
-        return body instanceof NewHold hold ? hold.customer() : null;
     }
 
     <T> CompletableFuture<Outcome<T>> report(Notification notification, Duration timeout, Shape<T> shape) {
@@ -131,22 +122,14 @@ final class Dispatcher {
 
     private final class Write extends Errand {
         private final IntSupplier target;
-        private final @Nullable String payer;
         private final JsonText item;
         private final boolean minimal;
 
-        Write(Call<?> call, IntSupplier target, @Nullable String payer, Runnable whenResent, JsonText item,
-                boolean minimal) {
+        Write(Call<?> call, IntSupplier target, Runnable whenResent, JsonText item, boolean minimal) {
             super(streams, call, item.length(), whenResent);
             this.target = target;
-            this.payer = payer;
             this.item = item;
             this.minimal = minimal;
-        }
-
-        @Override
-        int payer() {
-            return Targets.account(payer);
         }
 
         @Override
@@ -212,11 +195,6 @@ final class Dispatcher {
         @Override
         void writeFields(JsonText line) {
             line.ascii("\"method\":\"GET\",\"path\":\"").ascii(path).ascii("\"}");
-        }
-
-        @Override
-        boolean isRead() {
-            return true;
         }
 
         @Override

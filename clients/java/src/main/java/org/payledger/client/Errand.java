@@ -20,9 +20,6 @@ abstract class Errand {
     @Nullable
     Errand earlier;
     int place;
-    /** The line in which it has a place, and the shard that refused its last attempt. {@link SlowShards} guards them. */
-    SlowShards.@Nullable Line line;
-    int refusedBy = SlowShards.NONE;
     private final Streams streams;
     private final Runnable whenResent;
     /** Only the latest attempt changes this. */
@@ -45,17 +42,8 @@ abstract class Errand {
     /** Where it is best sent; see {@link Targets}. It may cost a hash, so it is asked only where leaders are known. */
     abstract int target();
 
-    /** The slot of the account that it debits, which is where a write goes after its key's. */
-    int payer() {
-        return Targets.ANY;
-    }
-
     /** Makes an attempt in a request that ends, for when no stream is open. */
     abstract void sendWithoutStream();
-
-    boolean isRead() {
-        return false;
-    }
 
     /** Whether a reply is a no that holds for every attempt. */
     boolean isRefusal(Reply reply) {
@@ -129,7 +117,6 @@ abstract class Errand {
         copies = 0;
         int earlier = unavailable;
         unavailable = reply.status() == 503 || !reply.answered() ? earlier + 1 : 0;
-        if (!refused && !reply.succeeded()) streams.noteFailure(this, reply);
         call.settle(reply, refused, this::send);
     }
 }

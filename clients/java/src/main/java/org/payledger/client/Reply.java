@@ -72,13 +72,6 @@ record Reply(URI node, int status, JsonNode body, boolean replayed, boolean copi
         return rejectedByLedger() && RECORDED.contains(problem().code());
     }
 
-    /** The shard that had no room for the request, or {@link SlowShards#NONE}. */
-    int fullShard() {
-        return status == 429
-                ? Math.max(SlowShards.NONE, body.path("shard").intValue(SlowShards.NONE))
-                : SlowShards.NONE;
-    }
-
     Problem problem() {
         return new Problem(status, body.path("code").asString(""), body.path("detail").asString(""));
     }

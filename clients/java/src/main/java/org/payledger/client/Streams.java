@@ -24,7 +24,6 @@ import tools.jackson.databind.JsonNode;
  *
  * <p>A call that finds no room in any stream's {@link Window} waits in the {@link Backlog}. So does every call in an <b>outage</b>,
  * from the loss of the last stream until some node answers. New streams are then tried often, and so is the oldest call.
- * The calls of a shard that is behind also wait in {@link SlowShards}.
  *
  * <p>Streams to nodes outside the leading region stay open, and get calls only while no other is well.
  */
@@ -92,7 +91,6 @@ final class Streams {
     private final Map<URI, Lane> gatewayLanes = new LinkedHashMap<>();
     private final List<Runnable> whenOpen = new ArrayList<>();
     private final Backlog backlog = new Backlog();
-    private final SlowShards slowShards = new SlowShards(this::routes, this::queue);
     private final LongAdder calls = new LongAdder();
     private final AtomicBoolean ticking = new AtomicBoolean();
     private volatile Destinations destinations = Destinations.NONE;
@@ -145,25 +143,12 @@ final class Streams {
                 return true;
             }
         }
-        queue(errand);
+        // Room may have come since it looked.
+        if (backlog.add(errand)) sendBacklog();
         return true;
     }
 
-    private void queue(Errand errand) {
-        // Room may have come since anyone looked.
-        if (backlog.add(errand)) sendBacklog();
-    }
-
-    private List<JsonNode> routes() {
-        return destinations.streams().stream().map(Stream::routes).toList();
-    }
-
-    void noteFailure(Errand errand, Reply reply) {
-        slowShards.failed(errand, reply, System.nanoTime());
-    }
-
     private void give(Errand errand, Stream stream) {
-        if (!slowShards.admit(errand)) return;
         (errand.needsNewConnection(stream.node) ? detours.insteadOf(stream) : stream).add(errand);
     }
 
@@ -235,7 +220,6 @@ final class Streams {
         streams.forEach(stream -> stream.watch(behindNanos));
         boolean needed = measure(streams);
         arrange();
-        slowShards.tend(System.nanoTime());
         if (destinations.streams().stream().anyMatch(stream -> !stream.isSilent())) {
             for (Stream stream : streams) {
                 if (stream.isSilent()) stream.sendElsewhere();

@@ -261,7 +261,7 @@ final class Rig implements AutoCloseable {
         @Override
         public <T> CompletableFuture<T> ask(Function<Gateway, CompletableFuture<T>> call) {
             return isFullFor.test(call)
-                    ? CompletableFuture.failedFuture(Unavailable.ofFull(0, "has too much waiting"))
+                    ? CompletableFuture.failedFuture(new Unavailable("shard 0 has too much waiting", true))
                     : onGateway(call);
         }
     }

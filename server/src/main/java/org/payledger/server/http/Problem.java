@@ -2,7 +2,6 @@ package org.payledger.server.http;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.concurrent.CompletionException;
-import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.calls.Invalid;
 import org.payledger.ledger.gateway.calls.Unavailable;
 import org.slf4j.Logger;
@@ -15,18 +14,11 @@ public final class Problem extends CompletionException implements Json.Body {
 
     private final int status;
     private final String code;
-    /** The shard that had no room, so that a client can keep that shard's calls in order. */
-    private final @Nullable Integer shard;
 
     public Problem(int status, String code, String detail) {
-        this(status, code, detail, null);
-    }
-
-    private Problem(int status, String code, String detail, @Nullable Integer shard) {
         super(detail);
         this.status = status;
         this.code = code;
-        this.shard = shard;
     }
 
     /** The request alone is wrong. The detail should name the field. */
@@ -54,8 +46,7 @@ public final class Problem extends CompletionException implements Json.Body {
     public static Problem of(Throwable failure) {
         return switch (failure) {
             case Problem problem -> problem;
-            case Unavailable e when e.overloaded() ->
-                new Problem(429, "overloaded", String.valueOf(e.getMessage()), e.fullShard());
+            case Unavailable e when e.overloaded() -> overloaded(String.valueOf(e.getMessage()));
             case Unavailable e -> unavailable(String.valueOf(e.getMessage()));
             case Invalid e -> invalid(String.valueOf(e.getMessage()));
             case CompletionException e when e.getCause() != null -> of(e.getCause());
@@ -105,7 +96,6 @@ public final class Problem extends CompletionException implements Json.Body {
         json.field("code", code);
         json.field("detail", getMessage());
         json.field("retryable", retryable());
-        if (shard != null) json.field("shard", shard.intValue());
         json.endObject();
     }
 

@@ -173,11 +173,11 @@ final class FrameSender {
         }
 
         Unavailable slow() {
-            return Unavailable.ofFull(shard, "answers slowly, and has enough waiting");
+            return new Unavailable("shard " + shard + " answers slowly, and has enough waiting", true);
         }
 
         Unavailable overloaded() {
-            return Unavailable.ofFull(shard, "has too much waiting");
+            return new Unavailable("shard " + shard + " has too much waiting", true);
         }
     }
 

@@ -26,26 +26,10 @@ public final class Unavailable extends CompletionException {
     private static final String SILENT = " has no leader that answers";
 
     private final boolean overloaded;
-    private final @Nullable Integer fullShard;
 
     public Unavailable(String message, boolean overloaded) {
-        this(message, overloaded, null);
-    }
-
-    private Unavailable(String message, boolean overloaded, @Nullable Integer fullShard) {
         super(message);
         this.overloaded = overloaded;
-        this.fullShard = fullShard;
-    }
-
-    /** @param why what follows the shard's name in the message */
-    public static Unavailable ofFull(int shard, String why) {
-        return new Unavailable("shard " + shard + " " + why, true, shard);
-    }
-
-    /** The shard that had no room, if one was the cause. */
-    public @Nullable Integer fullShard() {
-        return fullShard;
     }
 
     public static Unavailable ofSilent(int shard) {
