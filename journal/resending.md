@@ -10,7 +10,7 @@ Only callers know when they have sent everything, so an operator clears it. The 
 |---|---|
 | Set it only on the forced shard | The first design. But a node with an old map sends an order to any shard, which then gathers the funds and chooses. So every shard sets it when it hears of the forced quorum, and a later shard gets it with its slots |
 | End it after a time | Not built. A payout job that runs daily would come after any short time |
-| Book a payout with `exactly` as a debt if it lacks funds | Not built. It needs no order at all, but any caller could then overdraw, and the brief forbids that |
+| Book a payout with `exactly` as a debt if it lacks funds | Not built. It needs no order at all, but any caller could then overdraw, which the ledger promises to prevent |
 | Withhold a customer's 402 too | [Built later](bugs/resent-payment-refused-for-good.md), since a wait is better than a wrong answer. It was first left out: customers are short all day, and each would become a call that its client repeats until an operator comes. At 25,000 payments a second, one in a hundred is 900,000 such calls in an hour. The payment has moved nothing, and can be made under a new key |
 | Hold back notifications and all new requests | Not built. It is exact, but stops the checkout until an operator comes |
 

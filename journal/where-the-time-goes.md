@@ -1,7 +1,7 @@
 # Where the time goes
 
-The main job ran at the brief's size for machines, accounts and rate: 24 virtual machines of one core and 4 GiB, eight shards, 60 million accounts, and the mix at 25,000 payments a second
-through the Java client, with a flash sale of 6,000 more in the second half of the measured minute. **It did not have the brief's 65 billion keys,** since a machine had 8 GiB of disk. There was no TLS and no archive.
+The benchmark ran at the target size for machines, accounts and rate: 24 virtual machines of one core and 4 GiB, eight shards, 60 million accounts, and the mix at 25,000 payments a second
+through the Java client, with a flash sale of 6,000 more in the second half of the measured minute. **It did not have the target's 65 billion keys,** since a machine had 8 GiB of disk. There was no TLS and no archive.
 `tools/drills/machines.sh peak` made the load from one machine of eight cores, and [a script](trials/time-budget/sample.py) read each machine's counters every second. Every answer and final balance was right.
 
 ## At d5cbf585
@@ -59,11 +59,11 @@ The goals of 5 and 20 s are far off. Cold code served no more than was offered f
 
 ## Questions, in the order in which clusters were borrowed
 
-1. At the brief's size, what do the machines do with their time, and why are the slowest payments slow? One machine cannot answer that, since its packets are nearly free and its cores do not stall apart.
+1. At the target size, what do the machines do with their time, and why are the slowest payments slow? One machine cannot answer that, since its packets are nearly free and its cores do not stall apart.
 2. Which of the waits on a payment's way can go, and does it help if clients spare a slow gateway node? A trial build changes its rules every five seconds, on 24 machines.
 3. The hosts were too uneven for that. Do steps of two seconds, compared in pairs, tell the rules apart, and do the heavy roles now leave the slow machines?
 4. After all 24 machines lose power at the peak, with 60 million accounts, when do they answer, and when is the backlog clear? Only separate machines lose unsynced writes.
 5. Does a cluster in three regions lose or double anything when each in turn loses power and its links, at the peak, with TLS and an S3 archive? Three machines of four cores answer that.
 6. What is this release's ratio to TigerBeetle on three machines of one core, and of four? On one machine the replicas would share a disk and pay nothing for packets.
-7. At the brief's size, how do the release and 0.7.0 compare in three alternating pairs, and are all balances right after a loss of all power now that the generator is mended?
+7. At the target size, how do the release and 0.7.0 compare in three alternating pairs, and are all balances right after a loss of all power now that the generator is mended?
 8. What rate do 96 machines hold with p99 within 100 ms?

@@ -1,6 +1,6 @@
 # A test of healing's trail hung now and then
 
-**Found by** the lead engineer, a model, in a run of the suite on two loaded cores.
+**Found by** a developer, a model, in a run of the suite on two loaded cores.
 
 **How it showed.** `HealerTest.aForcedQuorumTakesThePassesBackToWhereTheyWereBeforeTheLoss` waited for a step of the trail until its timeout.
 

@@ -1,6 +1,6 @@
 # A test of allocation failed on two cores
 
-**Found by** the lead developer, a model, in a run of the suite on two cores. It came with [the lasting rows for keys](fact-goes-to-reused-key.md).
+**Found by** a developer, a model, in a run of the suite on two cores. It came with [the lasting rows for keys](fact-goes-to-reused-key.md).
 
 **How it showed.** A payment allocated 133 bytes, where the test allows 100. It passed on 32 cores.
 

@@ -1,6 +1,6 @@
 # A key that was refused late was forgotten early, and then paid
 
-**Found by** the lead developer, a model, while checking whether a promise of 0.5.0 could be made again: a key lasts its
+**Found by** a developer, a model, while checking whether a promise of 0.5.0 could be made again: a key lasts its
 retention after its result.
 
 **How it showed.** A payment's key was claimed while its payer's shard was out of reach. Its retry 31 days later was

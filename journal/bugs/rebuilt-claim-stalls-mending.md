@@ -1,6 +1,6 @@
 # A mending never ended if a key's new owner had its claim under an unknown slot
 
-**Found by** the lead developer, a model, in a long run of the mending's stories. It came of [the fix for old tagged keys](old-tagged-key-pays-again.md), and no release had it.
+**Found by** a developer, a model, in a long run of the mending's stories. It came of [the fix for old tagged keys](old-tagged-key-pays-again.md), and no release had it.
 
 **How it showed.** In the seeds 12,100,151, 12,101,551 and 12,103,839, a shard that had lost moves of 0.3.0 answered 503 for good, and listed nothing.
 

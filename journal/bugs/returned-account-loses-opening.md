@@ -1,6 +1,6 @@
 # An account that had left and come back could not get its lost opening balance
 
-**Found by** seed 12000670 of the stories of the mending, in a run of new seeds by the lead engineer, a model.
+**Found by** seed 12000670 of the stories of the mending, in a run of new seeds by a developer, a model.
 
 **How it showed.** An account was opened, and its slot moved away and back. A forced quorum lost all of that, and the mending brought the home back. A second one, on the shard that the account
 had visited, came before the first shard's walk. Opening the account again was then answered as a replay, and it stayed at 0.

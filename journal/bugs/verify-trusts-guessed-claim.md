@@ -23,4 +23,4 @@ A refund, void or reversal is always made on the shard of what it names.
 to look in the plain slot for each tagged claim, and to suspect a key whose two claims differ. That was not written.
 
 **Fixed in 0.6.0** by suspecting nothing. If any shard has been mended, every shard sends each of its results to the shard that the key's digest picks, which compares them with no regard to claims. Holding a share in memory
-would take gigabytes at the brief's size, and comparing in rounds would read the keys once for each round. So a share goes to a scratch file in 1,024 buckets, at 34 bytes a key, and the keys are read once more in all.
+would take gigabytes with 65 billion keys, and comparing in rounds would read the keys once for each round. So a share goes to a scratch file in 1,024 buckets, at 34 bytes a key, and the keys are read once more in all.
