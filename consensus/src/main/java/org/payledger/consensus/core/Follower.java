@@ -14,7 +14,7 @@ final class Follower implements Role {
 
     private final Raft raft;
     private final RaftLog log;
-    private final long leaderlessWait;
+    private final long patience;
     private final long jitter;
     private long deference;
     private long heardAt;
@@ -29,10 +29,10 @@ final class Follower implements Role {
     private boolean prompt;
     private boolean ticked;
 
-    Follower(Raft raft, int leader, long leaderlessWait) {
+    Follower(Raft raft, int leader, long patience) {
         this.raft = raft;
         this.leader = leader;
-        this.leaderlessWait = leaderlessWait;
+        this.patience = patience;
         log = raft.log;
         heardAt = raft.now;
         jitter = raft.jitter(raft.timing.timeout() / 10);
@@ -40,7 +40,7 @@ final class Follower implements Role {
     }
 
     boolean hasLiveLeader() {
-        long limit = isLeaderDown() ? raft.timing.heartbeat() / 2 : raft.patience() / 2;
+        long limit = isLeaderDown() ? raft.timing.heartbeat() / 2 : raft.timing.timeout() / 2;
         return leader != Raft.NOBODY && raft.now - heardAt < limit;
     }
 
@@ -95,9 +95,8 @@ final class Follower implements Role {
     @Override
     public long deadline() {
         if (log.members().voters().isEmpty() && leader == Raft.NOBODY) return Long.MAX_VALUE;
-        if (!log.members().isActive(raft.self)) return heardAt + NON_VOTER_TIMEOUTS * raft.patience();
-        long wait = leader == Raft.NOBODY ? leaderlessWait : isLeaderDown() ? raft.timing.overdue() : raft.patience();
-        return heardAt + jitter + deference + wait;
+        if (!log.members().isActive(raft.self)) return heardAt + NON_VOTER_TIMEOUTS * raft.timing.timeout();
+        return heardAt + jitter + deference + (isLeaderDown() ? raft.timing.overdue() : patience);
     }
 
     @Override

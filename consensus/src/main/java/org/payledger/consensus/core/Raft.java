@@ -46,7 +46,6 @@ public final class Raft {
 
     private final Lineage lineage;
     private final Comeback comeback;
-    private final Patience patience;
     private final Map<Integer, Long> heardAt = new HashMap<>();
     private final List<Ready.Send> outbox = new ArrayList<>();
     private final List<Ready.Send> awaitingSync = new ArrayList<>();
@@ -72,7 +71,6 @@ public final class Raft {
         this.log = log;
         self = settings.self();
         timing = settings.timing();
-        patience = new Patience(timing.timeout());
         lastOverheardAt = -timing.solitude();
         lineage = state.lineage();
         syncedState = state;
@@ -231,7 +229,6 @@ public final class Raft {
      */
     public void step(int from, Message message) {
         heardAt.put(from, now);
-        patience.heard(from, message, now);
         if (message instanceof Message.VoteRequest) lastOverheardAt = now;
         holdings.learn(message.holdings());
         if (message.holdings() != null && trust() == Trust.SURE && holdings.of(self) > log.last().index()) doubt();
@@ -241,7 +238,6 @@ public final class Raft {
             return;
         }
         if (message.term() > term) {
-            if (role instanceof Leader leader && !leader.isHandingOver()) patience.countFalseAlarm(now);
             term = message.term();
             ballot = HardState.NO_BALLOT;
             follow(NOBODY);
@@ -387,11 +383,6 @@ public final class Raft {
     /** A random time below a bound. */
     long jitter(long bound) {
         return settings.random().nextLong(bound);
-    }
-
-    /** How long it now bears a leader's silence. */
-    long patience() {
-        return patience.nanos(now);
     }
 
     void follow(int leader) {
