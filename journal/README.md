@@ -48,7 +48,7 @@ its test. Those that are still open say so.
 | [Stalls and work on a leader's loop](leaders-loop.md) | A worker keeps memory ready, and three shards stay the default |
 | [One round trip for a step](one-round-trip.md) | A follower of three commits by itself, and questions travel with the log |
 | [Benching](benching.md) | A silent voter stops counting in two committed steps, and an unsure one may then take its place |
-| [Elections beside a live leader](false-alarms.md) | Replicas wait longer from the second false alarm |
+| [Elections beside a live leader](false-alarms.md) | A longer wait gained a tenth under overload, but kept a stalling leader, so it was removed |
 | [The kept log](kept-log.md) | A short absence does not end in a copy |
 | [Reviewing old losses](reviewing-old-losses.md) | A shard that an older release forced ties its old results to their keys again, while it serves |
 | [Mending after a forced quorum](mending.md) | Parts and homes tell each other what they remember |
@@ -83,6 +83,8 @@ its test. Those that are still open say so.
 | [The figures of 0.3.0](figures-of-0.3.0.md) | One machine, with PostgreSQL and TigerBeetle |
 | [The figures of 0.4.0](figures-of-0.4.0.md) | One machine, and three beside TigerBeetle |
 | [The figures of 0.6.0](figures-of-0.6.0.md) | Every run on one machine, beside 0.5.0 and the first version |
+| [The figures of 0.8.0](figures-of-0.8.0.md) | Every run beside 0.7.0 and TigerBeetle, and each goal |
+| [The promises of 0.8.0](promises-of-0.8.0.md) | A model's record of clients under faults broke none |
 | [0.6.0 against TigerBeetle](against-tigerbeetle.md) | Three machines of one core and of four, with the settings tried for each |
 | [Other earlier figures](earlier-figures.md) | Overload, TLS, backups, the audit, growth and reconciling |
 | [The code behind the figures](measured-commits.md) | Which commit each of these runs measured |

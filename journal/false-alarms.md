@@ -15,7 +15,7 @@ A [fault test on full cores](fault-runs-of-0.8.0.md#where-the-time-of-settling-g
 | A longer timeout for all | Not built. Every paused leader and lost region would cost that much more |
 | Wait longer for a leader that has stalled once | [Tried in 0.3.0](own-consensus.md), and removed for its slower failover |
 | Count every change of leader | Not built. Starts and planned handovers would count |
-| **Wait longer from the second false alarm in five minutes** | Chosen |
+| Wait longer from the second false alarm in five minutes | Built in f93e7262, and removed in 1b0f4c21 |
 
 A follower sees a false alarm when a leader that it had given up on is heard within 2 s. The third replica may never hear it, so a leader that is deposed while it still leads counts one too. Then any majority of three has a replica that knows.
 
@@ -31,4 +31,11 @@ The same build ran with and without the rule, in turn, on three one-core machine
 
 That is about a tenth more under overload, from three pairs, and the counts of leaders overlap. Most of the loss beside 48,000 outstanding remains: a quarter of the payments waited two seconds for room, were refused, and came again.
 
-**The price** is that a real silent failure takes up to 0.6 s longer to notice, for five minutes after such a spell.
+## Why it was removed
+
+We took the price to be 0.6 s more for one silent failure. A model that tested the rule on real processes found a higher one. Once the wait had grown, a leader that stopped for 600 ms in every 1,200 kept the lead for
+over 12 s, and half of the payments were slow. Without the rule it is replaced at once. The [rule for stalls](withheld-time.md) counts at most 100 ms of each, so it had relied on the election for longer ones.
+A leader also counted a pause of any length as a false alarm, since its clock stands still meanwhile.
+
+That breaks a promise under one machine's fault, to gain a tenth under overload. So the timeout is fixed again, and the elections are a known issue. The next try should end the silence and not bear it:
+find the long turn or queue, or send heartbeats past it.

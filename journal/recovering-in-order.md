@@ -72,6 +72,8 @@ The loads ended 25, 40 and 15 s after the three faults, so a longer time to clea
 
 ## One slow shard
 
+**This was built in 14cc620f and 8b4e8d9f, and removed in 043de624.** The end of this section says why.
+
 On 24 machines, a lagging shard's old calls starved [while newer ones were served](#what-stands-in-the-way). A node gives such a shard only a small share of its room, and refuses the rest at once.
 A refused call came back about once a second, and competed by chance with every new call. No stream's window saw it, since the other shards kept the stream quick.
 
@@ -96,7 +98,11 @@ from 29.1 to 23.5, with 212,000 resends. Two single pairs of it on full one-core
 They were not repeated with the final version.
 
 **The goal that no call starves is still missed.** Under one call in a thousand waits nearly as long as before. Those are probably calls that have failed eight times, which again compete by chance, but we did not trace them.
-Other clients keep no such order, and this was not run on 24 machines.
+Other clients keep no such order.
+
+**It was removed because it throttled a shard that could keep up.** A model tested it at 3,000 payments a second, with one shard's syncs at 300 ms. In three pairs, 11, 66 and 11,636 of 150,000 calls ended unknown, against 0, 0 and 1 without it.
+A line's window is 512 calls and what was served in the last half second, so it cannot grow while an answer takes longer than that. A slow disk is latency, and not a lack of room.
+On 24 machines that had lost power, the backlog had not cleared after 160 s with the lines, and cleared after 78 s without them, in one run each. The gain above came from a load that the slow shard could not serve at all.
 
 ## What stands in the way
 
@@ -106,7 +112,7 @@ Other clients keep no such order, and this was not run on 24 machines.
 Every core was then full for 100 s, of which the loops had 30%, the optimizing compiler 17%, the network's tunnels 18% and the hosts 11%. The cluster served no more than was offered, so it was clear only after about 105 s.
 There were 3.3 million resends, and 13,733 calls were given up after 60 s.
 
-- Most refusals that the nodes logged were of payments that got 429 at once, probably from a shard that lagged. The window does not see one slow shard among quick ones, so that shard's old and new calls compete by chance. [A window for each shard](#one-slow-shard) has since been built.
+- Most refusals that the nodes logged were of payments that got 429 at once, probably from a shard that lagged. The window does not see one slow shard among quick ones, so that shard's old and new calls compete by chance. [A window for each shard](#one-slow-shard) was tried, and removed.
 - Leadership moved 70 times, 32 of them because a machine held its leader up. We did not try holding it still. A stand-in leader is also a gateway, so it may be the handing over that costs, and not the handing back.
 - Accounts are still loaded before a replica opens. Serving from the runs meanwhile needs a memtable that becomes resident while views and checkpoints use it, which was not built.
 

@@ -83,7 +83,7 @@ One generator beside the first region offered 25,000 payments a second for 300 s
 | The far region is lost | Up to 1,650 for eight seconds | 1.9 s |
 
 So the goals for waits are missed here. Across 70 ms the cluster carried only 19,000 to 28,000 payments a second, so a backlog drained slowly or grew. The log of slow requests shows reads waiting a second for room, while payments waited for none.
-A node's room is what its writes finished in the last 300 ms, and a payment then took about that long, so the room probably could not grow. Reads that wait also hold up their stream. Scaling that horizon by the distance is untried.
+A node's room is what its writes finished in the last 300 ms, and a payment then took about that long, so the room probably could not grow. Reads that wait also hold up their stream. That guess was later not borne out. On 32 cores with all regions 70 ms apart, horizons of 300 and 800 ms both held 75,000 a second with a median of 162 to 178 ms, in three pairs. So these machines' four cores were more likely the limit.
 The far region's loss should cost nothing. But 4 s after it, the first region's machine, which was 83% busy, found itself held up and handed all three shards over.
 
 ## What is left

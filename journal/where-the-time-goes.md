@@ -55,7 +55,7 @@ This is one run on 24 other machines, with 60 million accounts and 25,000 paymen
 | The backlog is cleared | About 10 s more, at the 65,000 a second that warm nodes drained | About 105 s | Every core was full: the loop had 30%, the optimizing compiler 17%, the tunnel 18% and the host 11% |
 
 The goals of 5 and 20 s are far off. Cold code served no more than was offered for a minute, and the compiler needs about 20 s of the one core. [Some calls starved](recovering-in-order.md#what-stands-in-the-way).
-`verify` found the ledger correct, and so were all 6 million customers' balances. The generator flagged 125 merchants, which we put down to [a bug of its own](bugs/generators-hand-in-only-acknowledged.md). The run was not repeated with that fixed.
+`verify` found the ledger correct, and so were all 6 million customers' balances. The generator flagged 125 merchants, which we put down to [a bug of its own](bugs/generators-hand-in-only-acknowledged.md). Two [later runs](figures-of-0.8.0.md#separate-machines) with that fixed had no mismatch.
 
 ## Questions, in the order in which clusters were borrowed
 
