@@ -53,11 +53,22 @@ public record Coverage(int shard, List<Span> spans, List<Standing.Growth> growth
         return all;
     }
 
-    /** The time from which a restore needs a shard, since another knew of it; the greatest if none has. */
+    /** The time from which a restore needs a shard, since another that it needs knew of it; the greatest if none has. */
     static long neededFrom(List<Coverage> shards, int firstShards, int shard) {
-        if (shard < firstShards) return 0;
-        return shards.stream().limit(shard).flatMap(other -> other.growth.stream())
-                .filter(step -> step.shards() > shard)
-                .mapToLong(Standing.Growth::fromMicros).min().orElse(Long.MAX_VALUE);
+        long[] needed = new long[shard + 1];
+        for (int each = firstShards; each <= shard; each++) {
+            needed[each] = Long.MAX_VALUE;
+            for (int other = 0; other < Math.min(each, shards.size()); other++)
+                needed[each] = Math.min(needed[each], Math.max(needed[other], shards.get(other).heardOf(each)));
+        }
+        return needed[shard];
+    }
+
+    private long heardOf(int other) {
+        long first = Long.MAX_VALUE;
+        for (Standing.Growth step : growth) {
+            if (step.shards() > other) first = Math.min(first, step.fromMicros());
+        }
+        return first;
     }
 }

@@ -17,6 +17,23 @@ final class CoverageTest {
         assertThat(Coverage.neededFrom(List.of(first), 1, 1)).isLessThanOrEqualTo(50);
     }
 
+    /** A first stretch cannot say when its shard heard of the others, so it says that it always knew. */
+    @Test
+    void aShardThatIsNotYetNeededDoesNotMakeALaterOneNeeded() {
+        var first = new Coverage(0, List.of(new Span(10, 400)), List.of(new Growth(1, 0), new Growth(3, 300)));
+        var second = new Coverage(1, List.of(new Span(500, 600)), List.of(new Growth(3, 0)));
+
+        assertThat(Coverage.ofLedger(List.of(first, second), 1)).containsExactly(new Span(10, 299));
+    }
+
+    @Test
+    void aShardThatIsNeededMakesThoseNeededThatOnlyItKnows() {
+        var first = new Coverage(0, List.of(new Span(10, 400)), List.of(new Growth(1, 0), new Growth(2, 100)));
+        var second = new Coverage(1, List.of(new Span(100, 400)), List.of(new Growth(2, 0), new Growth(3, 200)));
+
+        assertThat(Coverage.ofLedger(List.of(first, second), 1)).containsExactly(new Span(10, 199));
+    }
+
     private static Extent forced(int rank, long fromMicros, long endMicros, Growth... growth) {
         var end = new Standing(endMicros, 0, 0, List.of(growth), 2, List.of(), List.of(fromMicros), 0, null, null);
         return new Extent(new Stretch(rank, 1, rank, 1), List.of(new Checkpoint.Name(1, fromMicros, 2)),
