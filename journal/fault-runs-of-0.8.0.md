@@ -52,3 +52,20 @@ is left. That is the wait which `WaitingOrderTest` pins, reached by a second los
 At f5b558a6, 600 ordinary seeds from 94000000000 and 200 with regions from 94002000000 passed. Of 1,200 seeds of losses from 94001000000, **94001000424 failed:** the judge called the reason
 for declining an order false. A source had handed slots over to a forced shard, which was lost before a leader of it was seen to own them. An older copy of that shard was then declined for lacking
 their arrival. The reason looks true, since the judge counts an arrival only when a leader owns the slots, but that was not proved, and the judge was left as it is.
+
+At d0b00fa0 these new seeds finished in a quarter of an hour, all with payout terms. That is far short of the 10,000, 3,000 and 50,000 that were asked for.
+
+| Seeds | Passed | Failed |
+|---|---|---|
+| Of losses, from 130041000000 | 640 | None |
+| That end in a restore, from 130042000000 | 519 | 130042000064, by [a bug](bugs/growth-makes-the-past-unrestorable.md) that is now fixed |
+| With regions, from 130043000000 | 40, and some in batches that were cut off | 130043000017, 130043000025 and 130043020014 |
+| Ordinary, from 130044000000 | 119 | 130044010059 |
+
+In the three with regions, the judge's last reads took 162 to 213 simulated seconds at four rows a page, and it allows 120. In the ordinary one, the archive's origin and identity were both destroyed, and the simulated operator
+did not give the documented `skip-archive`. With more time, or that command, all four passed every check. The judges were left as they are, so those seeds still fail.
+
+## The release's run
+
+`payledger chaos` passed with its defaults at d0b00fa0, with seed 70934028849, on 18 cores of a machine that lost about a sixth of its time to its host. It had 36 faults and 663,884 payments in 541 s, and the longest wait was 29 s.
+A run with payout terms passed at about 5b2c32a6, under a light load on three cores.

@@ -1,5 +1,7 @@
 package org.payledger.server.archive;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
@@ -44,24 +46,26 @@ public record Coverage(int shard, List<Span> spans, List<Standing.Growth> growth
      */
     public static List<Span> ofLedger(List<Coverage> shards, int firstShards) {
         List<Span> all = List.of(new Span(0, Long.MAX_VALUE));
-        for (int shard = 0; !all.isEmpty(); shard++) {
-            long from = neededFrom(shards, firstShards, shard);
-            if (from == Long.MAX_VALUE) break;
+        List<Long> needed = neededFrom(shards, firstShards);
+        for (int shard = 0; shard < needed.size(); shard++) {
+            long from = needed.get(shard);
             List<Span> own = shard < shards.size() ? shards.get(shard).spans : List.of();
             all = Span.intersection(all, Span.union(Stream.concat(own.stream(), Stream.of(new Span(0, from - 1)))));
         }
         return all;
     }
 
-    /** The time from which a restore needs a shard, since another that it needs knew of it; the greatest if none has. */
-    static long neededFrom(List<Coverage> shards, int firstShards, int shard) {
-        long[] needed = new long[shard + 1];
-        for (int each = firstShards; each <= shard; each++) {
-            needed[each] = Long.MAX_VALUE;
-            for (int other = 0; other < Math.min(each, shards.size()); other++)
-                needed[each] = Math.min(needed[each], Math.max(needed[other], shards.get(other).heardOf(each)));
+    /** The time from which a restore needs each shard, since another that it needs knew of it. Later shards are never needed. */
+    static List<Long> neededFrom(List<Coverage> shards, int firstShards) {
+        List<Long> needed = new ArrayList<>(Collections.nCopies(firstShards, 0L));
+        while (true) {
+            int next = needed.size();
+            long from = Long.MAX_VALUE;
+            for (int other = 0; other < Math.min(next, shards.size()); other++)
+                from = Math.min(from, Math.max(needed.get(other), shards.get(other).heardOf(next)));
+            if (from == Long.MAX_VALUE) return needed;
+            needed.add(from);
         }
-        return needed[shard];
     }
 
     private long heardOf(int other) {

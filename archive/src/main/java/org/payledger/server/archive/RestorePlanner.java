@@ -72,6 +72,7 @@ public final class RestorePlanner {
     private final Consumer<String> warn;
     private final List<List<Extent>> extents = new ArrayList<>();
     private final List<Coverage> coverage = new ArrayList<>();
+    private final List<Long> needed;
     private long notedMicros = -1;
 
     /** Surveys the archive. What is added to it later is not seen. */
@@ -91,6 +92,7 @@ public final class RestorePlanner {
             known = coverage.stream().flatMap(shard -> shard.growth().stream()).mapToInt(Standing.Growth::shards)
                     .reduce(known, Math::max);
         }
+        needed = Coverage.neededFrom(coverage, origin.genesis().shards());
     }
 
     private static Survey surveyOf(ShardArchive shard) throws IOException {
@@ -160,7 +162,7 @@ public final class RestorePlanner {
         if (spans().stream().noneMatch(span -> span.holds(timeMicros)))
             throw new NotRestorable(Times.format(timeMicros) + " cannot be restored: " + describe(), -1);
         int shards = 0;
-        while (Coverage.neededFrom(coverage, origin.genesis().shards(), shards) <= timeMicros)
+        while (neededFrom(shards) <= timeMicros)
             shards++;
         List<Way> ways = forShards(0, shards, shard -> wayOf(shard, timeMicros));
         requireOneHistory(ways, timeMicros);
@@ -190,9 +192,13 @@ public final class RestorePlanner {
                 .findFirst();
     }
 
+    private long neededFrom(int shard) {
+        return shard < needed.size() ? needed.get(shard) : Long.MAX_VALUE;
+    }
+
     private Stream<Integer> neededAfter(long timeMicros) {
         return IntStream.range(0, extents.size()).boxed()
-                .filter(shard -> Coverage.neededFrom(coverage, origin.genesis().shards(), shard) <= timeMicros + 1);
+                .filter(shard -> neededFrom(shard) <= timeMicros + 1);
     }
 
     private Optional<String> gapAfter(int shard, long timeMicros) {
@@ -312,7 +318,7 @@ public final class RestorePlanner {
             // A new shard remembers no other's force request, but the others remember its own.
             var forceRequest = new Forcing(shard, way.route.stretch().lineageId(), true);
             // One that was forced before it was needed gets slots only once shard 0 has heard of that.
-            if (way.route.checkpoint().timeMicros() < Coverage.neededFrom(coverage, origin.genesis().shards(), shard)
+            if (way.route.checkpoint().timeMicros() < neededFrom(shard)
                     && way.start.forcings().contains(forceRequest)
                     && !ways.getFirst().end.forcings().contains(forceRequest))
                 throw mixed(way, shard, shard, timeMicros);
@@ -333,7 +339,7 @@ public final class RestorePlanner {
 
     /** @param lastShard the later of the two that do not fit. No time before a restore needs it is spoiled */
     private NotRestorable mixed(Way way, int lastShard, int forcedShard, long timeMicros) {
-        long neededMicros = Coverage.neededFrom(coverage, origin.genesis().shards(), lastShard);
+        long neededMicros = neededFrom(lastShard);
         return new NotRestorable(
                 Times.format(timeMicros) + " cannot be restored, since it lies between a forced quorum of shard "
                         + forcedShard + " and its next checkpoint",

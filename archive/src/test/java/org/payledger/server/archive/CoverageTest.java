@@ -14,7 +14,7 @@ final class CoverageTest {
         Coverage first = Coverage.of(0, List.of(abandoned, serving));
 
         assertThat(first.spans()).containsExactly(new Span(50, 899));
-        assertThat(Coverage.neededFrom(List.of(first), 1, 1)).isLessThanOrEqualTo(50);
+        assertThat(Coverage.neededFrom(List.of(first), 1).get(1)).isLessThanOrEqualTo(50);
     }
 
     /** A first stretch cannot say when its shard heard of the others, so it says that it always knew. */
