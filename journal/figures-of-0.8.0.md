@@ -3,7 +3,7 @@
 **The headline rate is 0.7.0's, and the goals for speed are missed.** Recovery at the peak is better, and two things are worse. Slashes separate three runs, in which the releases took turns. Every answer and final balance was right, except where a row says otherwise.
 
 The builds differ in two late changes that the release lacks: the client's [line for a slow shard](recovering-in-order.md#one-slow-shard), which needs a 429 to act, and a [longer wait for a silent leader](false-alarms.md), which needs false alarms.
-81e68152 has neither, 043de624 has only the wait, and d0b00fa0 and its near ancestor, called "late" below, have both. The released commit itself was not timed.
+81e68152 has neither, 043de624 has only the wait, and d0b00fa0 and its near ancestor, called "late" below, have both. The released code, e9190d09, was timed in only one row.
 
 ## One machine
 
@@ -14,6 +14,9 @@ It had 32 AMD EPYC cores. "Waited" is how many seconds its cores waited for the 
 | `RATE=180000 TRIES=1 performance.sh client-held` | d0b00fa0 | p99, ms | 16,433 / 98 / 61 | 27,427 / 93 / 45 | Twice the rate: missed |
 | | | Nodes' CPU, µs | 81 / 73 / 72 | 70 / 76 / 76 | |
 | | | Waited | 647 / 54 / 11 | 813 / 64 / 1 | |
+| The same for 30 s | e9190d09 | p99, ms | 89 / 51 / 48 | 1,484 / 56 / 57 | |
+| | | Nodes' CPU, µs | 84 / 76 / 73 | 81 / 81 / 81 | |
+| | | Waited | 20 / 2 / 1 | 22 / 1 / 6 | |
 | `HOLD_SECONDS=30 performance.sh flat-held` | d0b00fa0 | Thousands a second | 501 / 520 / 521 | 544 / 562 / 532 | Twice: missed, at 1.02 to 1.09 |
 | | | Waited | 8 / 12 / 2 | 8 / 2 / 1 | |
 | `bench --client` at 25,000, for 8 s | 81e68152 | p50, ms | 10.1 / 15.0 / 8.5 | 22.8 / 8.5 / 7.3 | 4.5: missed |

@@ -49,6 +49,11 @@ The checker raised three, and was not changed.
 - **An `up_to` payout left 60 cents.** Two reported refunds ran beside it, which the checker does not count as debits. It moved more than was available when it began.
 - **An account ended blocked,** since the load resent a block that the forced quorum had lost after later unblocks.
 
+## Again on the released code
+
+Another model repeated five runs at e9190d09, with 47,000 writes: mixed faults with growth and a restore, the upgrade, the loss of each region, and forced quorums, also during growth. Nothing was lost or wrong.
+Four holds' ends were flagged as above. Two of six restores to a chosen time were refused, apparently within the documented gap after a forced quorum.
+
 ## Not checked
 
 This left out Stripe, healing, reconciliation, expiry of keys, eviction, S3, damaged files, wrong clocks, five replicas, added nodes,
