@@ -37,7 +37,7 @@ final class Handshake extends ByteToMessageDecoder {
      * releases apart}.
      */
     static final int OLDEST_VERSION = 4;
-    static final int NEWEST_VERSION = 7;
+    static final int NEWEST_VERSION = 8;
     static final int MAGIC = 0x504c_4447;
 
     private static final int FIRST_RANGED_VERSION = 4;

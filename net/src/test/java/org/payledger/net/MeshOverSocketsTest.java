@@ -157,8 +157,8 @@ class MeshOverSocketsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"4, 3, true", "4, 2, false", "5, 2, true", "5, 1, false", "5, 0, false", "6, 1, true", "6, 0, false",
-            "7, 0, true"})
+    @CsvSource({"4, 4, true", "4, 3, false", "6, 2, true", "6, 1, false", "6, 0, false", "7, 1, true", "7, 0, false",
+            "8, 0, true"})
     void anEarlierReleaseThatTakesNoPartIsHeardOnlyAboutTheCluster(int protocol, int mostBehind, boolean takesPart)
             throws Exception {
         var network = (Mesh) start(0, "secret");

@@ -84,6 +84,8 @@ public final class Gateway {
     public static final int VERSION_7 = Calls.VERSION_7;
     /** The same for release 0.8.0. */
     public static final int VERSION_8 = Calls.VERSION_8;
+    /** The same for release 0.9.0. */
+    public static final int VERSION_9 = Calls.VERSION_9;
 
     private static final int REGISTERS_SHARD = 0;
 

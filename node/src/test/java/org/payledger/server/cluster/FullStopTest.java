@@ -57,7 +57,7 @@ class FullStopTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {7, 8})
+    @ValueSource(ints = {7, 8, 9})
     void aNodeWithAnEmptyDiskTakesItsClustersVersionThoughAnotherHasYetToHearOfIt(int version) throws IOException {
         startPeer(1, 6);
         startPeer(2, version);
@@ -67,7 +67,8 @@ class FullStopTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"4, false, false", "5, false, false", "6, false, false", "7, true, false", "8, false, false"})
+    @CsvSource({"4, false, false", "5, false, false", "6, false, false", "7, true, true", "8, true, false",
+            "9, false, false"})
     void anEarlierReleaseTakesPartOnlyAtVersionsThatItServes(int version, boolean last, boolean lastButOne) {
         var at = new Maps(maps.current().atClusterVersion(version));
         assertThat(List.of(at.servesBeside(1), at.servesBeside(2))).containsExactly(last, lastButOne);
@@ -75,7 +76,7 @@ class FullStopTest {
 
     @Test
     void aFinalizedNodeGoesOnWhenAPeerAtVersion4Wakes() {
-        maps.offer(maps.current().atClusterVersion(8).published());
+        maps.offer(maps.current().atClusterVersion(9).published());
         maps.heardOf(1, 4);
         assertThat(maps.unsupported()).isNotDone();
         assertThat(maps.isFinalized()).isTrue();

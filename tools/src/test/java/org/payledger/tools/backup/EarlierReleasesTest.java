@@ -52,7 +52,7 @@ import tools.jackson.databind.node.ObjectNode;
 @Timeout(180)
 class EarlierReleasesTest {
     /** The cluster version of each release that needs no full stop. */
-    private static final Map<String, Integer> ROLLING = Map.of("0.7.0", 7);
+    private static final Map<String, Integer> ROLLING = Map.of("0.7.0", 7, "0.8.0", 8);
 
     @TempDir
     Path root;
@@ -85,7 +85,7 @@ class EarlierReleasesTest {
                 assertThat(finalized.status()).as("%s", finalized).isZero();
                 assertHolds(urls, archive.apiKey(), archive);
             }
-            assertThat(versionOf(urls, cluster)).isEqualTo(8);
+            assertThat(versionOf(urls, cluster)).isEqualTo(9);
             pay(urls, archive.apiKey());
             assertThat(statusOf(urls, archive.revokedApiKey())).isEqualTo(401);
             LedgerClient admin = client(urls, cluster.apiKey());

@@ -27,6 +27,7 @@ public final class Calls {
     public static final int VERSION_6 = 6;
     public static final int VERSION_7 = 7;
     public static final int VERSION_8 = 8;
+    public static final int VERSION_9 = 9;
 
     private static final int MAX_FRAME_BYTES = 128 * 1024;
     private static final int MAX_FRAME_CALLS = 1024;

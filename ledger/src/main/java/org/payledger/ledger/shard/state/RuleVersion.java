@@ -9,7 +9,7 @@ import org.payledger.codec.LaterFormat;
  */
 public enum RuleVersion {
     /** Releases 0.1.0 and 0.2.0. */
-    V0_2, V0_3, V0_4, V0_5, V0_6, V0_7, V0_8;
+    V0_2, V0_3, V0_4, V0_5, V0_6, V0_7, V0_8, V0_9;
 
     /** What a new cluster starts at, and what finalizing an upgrade to this release switches on. */
     public static final RuleVersion LATEST = values()[values().length - 1];
