@@ -68,7 +68,7 @@ final class Http2Connection extends Connection {
         authorization = apiKey == null ? null : AsciiString.of("Bearer " + apiKey);
         var frames = new Frames();
         // Headers that differ in each request would only push the others out of the table.
-        codec = new Http2Codec(false, new Http2ConnectionHandlerBuilder().frameListener(frames).validateHeaders(false)
+        codec = new Http2Codec(new Http2ConnectionHandlerBuilder().frameListener(frames).validateHeaders(false)
                 .initialSettings(Http2Settings.defaultSettings().pushEnabled(false).initialWindowSize(WINDOW_BYTES))
                 .headerSensitivityDetector((name, value) -> !AsciiString.contentEquals(value, authorization)
                         && !authority.contentEquals(value)

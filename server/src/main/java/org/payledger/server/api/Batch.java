@@ -46,6 +46,8 @@ final class Batch extends Answers {
     private @Nullable CompletableFuture<Response> nextPart;
     /** Whether echoes may start, which they may not while the items are read, a place is awaited or a part is on its way. */
     private boolean going;
+    /** The answer of every item that has yet to start, once the request may not go on. */
+    private @Nullable Answer refusal;
 
     private Batch(Request request, Preference preference) {
         super(request, preference);
@@ -104,7 +106,7 @@ final class Batch extends Answers {
         answers = new Answer[items.size()];
         if (share != null) placedNanos = new long[items.size()];
         missing = items.size();
-        startFrom(0, items, starter);
+        afterWait(() -> startFrom(0, items, starter));
     }
 
     /** Starts as many items as fit in a slice of this turn, and the rest in later ones. */
@@ -113,17 +115,29 @@ final class Batch extends Answers {
         for (int i = first; i < items.size(); i++) {
             int item = i;
             if (item % ITEMS_PER_LOOK == 0 && item > first && System.nanoTime() - begun > SLICE_NANOS) {
-                request.eventLoop().schedule(() -> startFrom(item, items, starter), 0, TimeUnit.NANOSECONDS);
+                request.eventLoop().schedule(() -> afterWait(() -> startFrom(item, items, starter)), 0,
+                        TimeUnit.NANOSECONDS);
                 return;
             }
-            if (share != null && !share.hasPlace()) {
-                share.await(() -> startFrom(item, items, starter));
+            if (!hasPlace()) {
+                Objects.requireNonNull(share).await(() -> afterWait(() -> startFrom(item, items, starter)));
                 return;
             }
             attempt(item, () -> starter.start(items.get(item), this, item));
             if (item != lastEcho) takePlace(item);
         }
         goOn();
+    }
+
+    private void afterWait(Runnable next) {
+        request.resume(problem -> {
+            if (problem != null && refusal == null) refusal = Answer.of(problem);
+            next.run();
+        });
+    }
+
+    private boolean hasPlace() {
+        return share == null || refusal != null || share.hasPlace();
     }
 
     /** An item that was answered at once never reached a shard, and needs none. */
@@ -135,16 +149,24 @@ final class Batch extends Answers {
 
     private void attempt(int item, Runnable start) {
         try {
-            start.run();
+            if (refusal == null) start.run();
+            else
+                set(item, refusal);
         } catch (RuntimeException failure) {
             set(item, Answer.of(failure));
         }
     }
 
-    /** Starts the echoes that fit, and makes a part once nothing is under way. */
     private void goOn() {
         going = false;
-        if (!echoes.startThoseThatFit(() -> share == null || share.hasPlace())) {
+        if (echoes.waiting() == 0) startEchoesOrAnswer();
+        else
+            afterWait(this::startEchoesOrAnswer);
+    }
+
+    /** Starts the echoes that fit, and makes a part once nothing is under way. */
+    private void startEchoesOrAnswer() {
+        if (!echoes.startThoseThatFit(this::hasPlace)) {
             Objects.requireNonNull(share).await(this::goOn);
             return;
         }

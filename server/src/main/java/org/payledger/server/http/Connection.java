@@ -255,7 +255,8 @@ final class Connection implements Occupant, Transport.Receiver {
         if (exchange.seeksKey()) return;
         Admission lane = loop.admission(exchange.lane);
         // A stream's payments must not wait behind its reads. Those that wait behind payments slow their sender instead.
-        if (!exchange.lane.grows && (!lane.hasRoom() || intake.hasSetAside()) && intake.setAside(exchange))
+        if (!exchange.lane.grows && !exchange.isAside && (!lane.hasRoom() || intake.hasSetAside())
+                && intake.setAside(exchange))
             proceedSoon();
         // Pages are paced, so a caller that asks for many at once means to wait. So does one that left answers unread.
         long waitedNanos = exchange.lane.hasPages()
@@ -304,6 +305,17 @@ final class Connection implements Occupant, Transport.Receiver {
             if (exchange.awaitsContinue) proceedSoon();
             if (isWaiting(exchange)) lineUp(exchange);
         });
+    }
+
+    /** Starts a request that has waited in line, unless its API key has been revoked meanwhile. */
+    void judgeAgain(Exchange exchange) {
+        try {
+            identify(exchange);
+        } catch (Problem problem) {
+            answer(exchange, problem.response());
+            return;
+        }
+        if (!exchange.seeksKey()) takeTurn(exchange, true);
     }
 
     private void refuseKey(Exchange exchange, String key, Problem problem) {

@@ -6,7 +6,9 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.server.fairness.Share;
@@ -28,6 +30,10 @@ final class Exchange implements Request, Admission.Waiter, BiConsumer<Response, 
     /** Up to this size a body's array grows faster, so that most batches are copied only once. */
     private static final int USUAL_BATCH_BYTES = 256 << 10;
     private static final byte[] EMPTY = {};
+    /** A caller that has stopped sending may still be listening, so it is served for this long. */
+    private static final long HALF_CLOSED_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final Problem STOPPING = Problem.unavailable("this node is stopping");
+    private static final Problem LEFT = Problem.unavailable("the caller closed its connection before this could start");
 
     final Connection connection;
     final boolean isCall;
@@ -64,6 +70,7 @@ final class Exchange implements Request, Admission.Waiter, BiConsumer<Response, 
     Exchange later;
 
     private final long startNanos;
+    private long confirmedNanos;
     private long handledNanos = RequestLog.NEVER;
     private long keyReservedNanos = RequestLog.NEVER;
     private String traceparent = "";
@@ -82,6 +89,7 @@ final class Exchange implements Request, Admission.Waiter, BiConsumer<Response, 
         this.head = head;
         this.endpoint = endpoint;
         this.startNanos = startNanos;
+        confirmedNanos = startNanos;
         isCall = head instanceof Call;
     }
 
@@ -161,13 +169,13 @@ final class Exchange implements Request, Admission.Waiter, BiConsumer<Response, 
 
     @Override
     public boolean has(Permission permission) {
-        return credential != null && connection.loop.guard().grantedTo(credential).role().includes(permission);
+        return credential != null && credential.granted().role().includes(permission);
     }
 
     @Override
     public void require(Permission needed, Set<Scope> instead) {
         if (credential == null) throw needed.lacking("");
-        connection.loop.guard().grantedTo(credential).require(needed, instead);
+        credential.granted().require(needed, instead);
     }
 
     @Override
@@ -241,13 +249,45 @@ final class Exchange implements Request, Admission.Waiter, BiConsumer<Response, 
 
     private @Nullable Share findShare() {
         if (lane != Lane.WRITES || credential == null) return null;
-        Loop loop = connection.loop;
-        return loop.shares().of(credential.actor(), loop.guard().grantedTo(credential).maxInFlight());
+        return connection.loop.shares().of(credential.actor(), credential.granted().maxInFlight());
     }
 
     @Override
     public void start() {
-        connection.takeTurn(this, true);
+        if (doubtsKey()) connection.judgeAgain(this);
+        else
+            connection.takeTurn(this, true);
+    }
+
+    @Override
+    public void resume(Consumer<@Nullable Problem> next) {
+        if (connection.loop.isStopping()) {
+            next.accept(STOPPING);
+        } else if (!wanted() && connection.loop.readClock() - startNanos > HALF_CLOSED_NANOS) {
+            next.accept(LEFT);
+        } else if (doubtsKey()) {
+            confirmKey().whenComplete((_, failure) -> next.accept(failure == null ? null : Problem.of(failure)));
+        } else {
+            next.accept(null);
+        }
+    }
+
+    private boolean doubtsKey() {
+        return credential != null
+                && !connection.loop.guard().stillHolds(credential, connection.loop.readClock() - confirmedNanos);
+    }
+
+    /** Fails on the loop unless its API key still works. */
+    CompletableFuture<?> confirmKey() {
+        return credential == null
+                ? CompletableFuture.completedFuture(true)
+                : connection.loop.guard().lookFor(credential, this, eventLoop());
+    }
+
+    /** Notes that a search has just found its API key to be good. */
+    void confirmed(Guard.Credential found) {
+        credential = found;
+        confirmedNanos = connection.loop.readClock();
     }
 
     @Override

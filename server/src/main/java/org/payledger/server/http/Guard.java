@@ -7,17 +7,19 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.payledger.server.fairness.Share;
 
 /**
  * Checks the API keys of one event loop's requests. It judges each by its head, so that nothing is held for a caller who
- * may not send it, and again if its body comes later.
+ * may not send it, and again after each wait.
  */
 final class Guard {
     /** An operator needs it most when no shard answers, and it changes nothing. */
     private static final String STATUS = "/v1/status";
     private static final String REVOCATION = "/v1/api_keys/{id}";
+    private static final long CONFIRMED_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** An Authorization header, and what it granted in one generation of the keys. */
     @SuppressWarnings("ArrayRecordComponent") // It is never written to.
@@ -87,18 +89,24 @@ final class Guard {
                     && !(mayReadStatus(doubted.key, exchange) && now.granted.role().includes(route.permission())))
                 throw Problem.of(failure);
             if (!now.allows(route)) throw Problem.unauthorized("the API key in Authorization is not valid");
+            exchange.confirmed(now);
             return true;
         }, loop);
+    }
+
+    /**
+     * Whether a credential that was good some time ago still is. A node with no lease confirms keys one by one, and such an answer
+     * lasts a moment, so that the request can start on it.
+     */
+    boolean stillHolds(Credential credential, long ageNanos) {
+        // The lease is read first, since the keys are at least as new as it is.
+        return (authenticator.isCurrent() || ageNanos < CONFIRMED_NANOS)
+                && credential.generation == authenticator.generation();
     }
 
     /** Whether a search for the route may succeed where one for another has failed. */
     static boolean isForOperators(Route route) {
         return route.path().equals(STATUS) || route.path().equals(REVOCATION);
-    }
-
-    /** What a request's key grants, now that it has been let in. If the key was unknown at first, it has since been found. */
-    Grant grantedTo(Credential credential) {
-        return credential.isKnown() ? credential.granted : grantOf(credential.key);
     }
 
     /** The role is read first, so a key that has just become known has its scopes too. */

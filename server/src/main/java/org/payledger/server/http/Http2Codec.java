@@ -14,6 +14,7 @@ import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.netty.handler.codec.http2.Http2ConnectionHandlerBuilder;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.UniformStreamByteDistributor;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,13 +33,22 @@ public final class Http2Codec {
     private @Nullable ByteBuf frames;
     private int lastBytes;
 
-    /** @param builder has the settings and the listener */
-    public Http2Codec(boolean isServer, Http2ConnectionHandlerBuilder builder) {
+    /** A client's end. Its builder has the settings and the listener. */
+    public Http2Codec(Http2ConnectionHandlerBuilder builder) {
+        this(false, connection -> builder.connection(connection).decoupleCloseAndGoAway(true).build());
+    }
+
+    Http2Codec(Http2Rules server) {
+        this(true, server::handlerOf);
+    }
+
+    private Http2Codec(boolean isServer, Function<Http2Connection, Http2ConnectionHandler> handlers) {
         var connection = new DefaultHttp2Connection(isServer);
         // Priorities mean nothing here, and their tree costs more than a small answer does.
         connection.remote().flowController(
                 new DefaultHttp2RemoteFlowController(connection, new UniformStreamByteDistributor(connection)));
-        handler = builder.connection(connection).decoupleCloseAndGoAway(true).gracefulShutdownTimeoutMillis(-1).build();
+        handler = handlers.apply(connection);
+        handler.gracefulShutdownTimeoutMillis(-1);
         channel = new EmbeddedChannel() {
             @Override
             public boolean isWritable() {

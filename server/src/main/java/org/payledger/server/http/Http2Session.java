@@ -8,15 +8,16 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpScheme;
 import io.netty.handler.codec.http2.Http2Connection;
-import io.netty.handler.codec.http2.Http2ConnectionHandlerBuilder;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2EventAdapter;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Headers;
-import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2Stream;
+import io.netty.handler.codec.http2.ReadOnlyHttp2Headers;
+import io.netty.util.AsciiString;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -36,14 +37,17 @@ final class Http2Session implements Occupant, Occupant.Roster, Transport.Receive
     /** About what the codec holds for a socket, and what it and a connection hold for each request. */
     private static final int SESSION_BYTES = 16 << 10;
     private static final int REQUEST_BYTES = 1 << 10;
-    /** The largest head that HTTP/1.1 takes is smaller, so one that is a little too large gets the same refusal. */
-    private static final int HEAD_BYTES = 32 << 10;
     /** A few bytes can stand for a whole request, so they are decoded in slices, between which others get their turns. */
     private static final int KNOWN_SLICE_BYTES = 16 << 10;
     private static final int STRANGERS_SLICE_BYTES = 1 << 10;
     private static final long TURN_NANOS = MILLISECONDS.toNanos(1);
     /** How long requests are still taken after the caller has been told to leave. */
     private static final int LEAVING_MILLIS = 250;
+    /** Takes the place of a head that could not be read. */
+    private static final Http2Headers STAND_IN = ReadOnlyHttp2Headers.clientHeaders(false, HttpMethod.GET.asciiName(),
+            AsciiString.of("/"), HttpScheme.HTTP.name(), AsciiString.EMPTY_STRING);
+    private static final Problem MALFORMED = Problem.invalid("a header is missing or malformed. In HTTP/2, no value may begin"
+            + " or end with a space, or have a control character, and there is no Connection or Transfer-Encoding");
 
     final Loop loop;
     final Http2Codec codec;
@@ -78,13 +82,7 @@ final class Http2Session implements Occupant, Occupant.Roster, Transport.Receive
         this.turnedAway = turnedAway;
         activeNanos = loop.nowNanos();
         var frames = new Frames();
-        // A caller whose node has stalled may give up all its requests at once.
-        codec = new Http2Codec(true, new Http2ConnectionHandlerBuilder().frameListener(frames)
-                .initialSettings(new Http2Settings().maxConcurrentStreams(Limits.HTTP2_REQUESTS)
-                        .initialWindowSize(Limits.BODY_BYTES).maxHeaderListSize(HEAD_BYTES))
-                .validateRequiredPseudoHeaders(true).decoderEnforceMaxRstFramesPerWindow(2 * Limits.HTTP2_REQUESTS, 1)
-                .encoderEnforceMaxRstFramesPerWindow(2 * Limits.HTTP2_REQUESTS, 1)
-                .headerSensitivityDetector((name, _) -> HttpHeaderNames.CONTENT_LENGTH.contentEquals(name)));
+        codec = new Http2Codec(new Http2Rules(frames, this::refuse));
         codec.connection().addListener(frames);
         requestKey = codec.connection().newKey();
     }
@@ -125,7 +123,7 @@ final class Http2Session implements Occupant, Occupant.Roster, Transport.Receive
             int size = Math.min(unread.readableBytes(), known ? KNOWN_SLICE_BYTES : STRANGERS_SLICE_BYTES);
             int before = unfinishedBytes += size;
             codec.read(unread.readRetainedSlice(size));
-            unfinishedBytes = unfinishedBytes < before ? size : Math.min(before, 2 * HEAD_BYTES);
+            unfinishedBytes = unfinishedBytes < before ? size : Math.min(before, 2 * Http2Rules.HEAD_BYTES);
             deliver();
             if (!known || loop.readClock() - begun > TURN_NANOS) break;
         }
@@ -138,6 +136,37 @@ final class Http2Session implements Occupant, Occupant.Roster, Transport.Receive
         }
         sendSoon();
         settle();
+    }
+
+    private void begin(Http2Stream stream, Http2Headers headers, boolean isLast, @Nullable Problem refusal) {
+        var request = new Http2Request(this, stream);
+        Output text = stage(request);
+        stream.setProperty(requestKey, request);
+        new Connection(request, loop, router, this).openForOne(known, earlier, refusal);
+        request.writeHead(headers, isLast, text);
+    }
+
+    /**
+     * Answers a request whose head is malformed, and returns false if the fault is another. Netty would reset the stream without
+     * opening it, and then take the request's body for a breach of the whole connection.
+     */
+    private boolean refuse(Http2Exception.StreamException fault) {
+        int id = fault.streamId();
+        Http2Stream stream = codec.connection().stream(id);
+        if (closed || (stream == null
+                ? codec.connection().streamMayHaveExisted(id)
+                : stream.isResetSent() || stream.getProperty(requestKey) != null))
+            return false;
+        try {
+            if (stream == null) stream = codec.connection().remote().createStream(id, false);
+        } catch (Http2Exception _) {
+            // The caller has too many requests open, or has been told to leave.
+            return false;
+        }
+        begin(stream, STAND_IN, true, fault instanceof Http2Exception.HeaderListSizeException
+                ? RequestReader.tooLarge()
+                : MALFORMED);
+        return true;
     }
 
     /** Where to put a request's next bytes. */
@@ -322,11 +351,7 @@ final class Http2Session implements Occupant, Occupant.Roster, Transport.Receive
                 request.writeBody(Unpooled.EMPTY_BUFFER, true, stage(request));
                 return;
             }
-            request = new Http2Request(Http2Session.this, stream);
-            Output text = stage(request);
-            stream.setProperty(requestKey, request);
-            new Connection(request, loop, router, Http2Session.this).openForOne(known, earlier, turnedAway);
-            request.writeHead(headers, isLast, text);
+            begin(stream, headers, isLast, turnedAway);
         }
 
         @Override

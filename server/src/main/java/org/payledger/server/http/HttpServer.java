@@ -109,6 +109,7 @@ public final class HttpServer implements AutoCloseable {
         acceptor.stop();
         // Closing a connection between two requests could cut the second off, so the next answer closes it.
         askEachToClose(Occupant::closeAfterNext, LINGER_MILLIS);
+        loops.forEach(Loop::stop);
         askEachToClose(Occupant::drain, DRAIN_MILLIS);
         askEachToClose(Occupant::close, DRAIN_MILLIS);
         handshakes.shutdownNow();

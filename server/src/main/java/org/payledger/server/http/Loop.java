@@ -47,6 +47,7 @@ final class Loop {
     private final Queue<Connection> readyStrangers = new ArrayDeque<>();
     private final Runnable turn = this::turn;
     private long turns;
+    private volatile boolean stopping;
     private boolean turnDue;
     private boolean tickDue;
     private boolean freeing;
@@ -140,6 +141,15 @@ final class Loop {
             if (lanes[earlier].hasWaiters()) return false;
         }
         return !lane.hasPages() && admission(lane).mayStart(exchange);
+    }
+
+    /** From now on, what has begun starts no more work. It may be called from any thread. */
+    void stop() {
+        stopping = true;
+    }
+
+    boolean isStopping() {
+        return stopping;
     }
 
     void countRequest() {

@@ -2,7 +2,6 @@ package org.payledger.server.http;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The next part of a long answer. It waits for room as a page does, and its caller's API key must still be good. */
@@ -20,20 +19,13 @@ record NextPart(Exchange exchange, Response.Rest rest) implements Admission.Wait
     public void start() {
         lane().started(Response.PART_BYTES);
         exchange.chargeShare(Response.PART_BYTES);
-        confirmKey().thenCompose(_ -> rest.next().get()).whenCompleteAsync(this::finish, exchange.eventLoop());
+        exchange.confirmKey().thenCompose(_ -> rest.next().get()).whenCompleteAsync(this::finish, exchange.eventLoop());
     }
 
     /** An answer that has begun cannot be turned into a refusal. */
     @Override
     public void refuse() {
         lineUp();
-    }
-
-    private CompletableFuture<?> confirmKey() {
-        Guard.Credential credential = exchange.credential;
-        return credential == null
-                ? CompletableFuture.completedFuture(true)
-                : exchange.connection.loop.guard().lookFor(credential, exchange, exchange.eventLoop());
     }
 
     private void finish(@Nullable Response part, @Nullable Throwable failure) {

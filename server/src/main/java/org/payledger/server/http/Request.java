@@ -3,6 +3,7 @@ package org.payledger.server.http;
 import io.netty.channel.EventLoop;
 import java.net.InetAddress;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.server.fairness.Share;
@@ -63,6 +64,12 @@ public sealed interface Request permits Exchange {
 
     /** Whether the caller still waits for the answer. To be asked on the event loop. */
     boolean wanted();
+
+    /**
+     * The check through which every wait resumes before it starts more work. On the event loop, {@code next} is given null if the API
+     * key is still good, the caller is still there and the node is still serving. Otherwise it is given the refusal.
+     */
+    void resume(Consumer<@Nullable Problem> next);
 
     /**
      * Charges its lane for stored records that its answer will repeat, since their size does not follow from its own. To be

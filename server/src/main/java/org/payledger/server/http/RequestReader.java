@@ -134,7 +134,7 @@ final class RequestReader extends Unparsed {
         }
     }
 
-    private static Problem tooLarge() {
+    static Problem tooLarge() {
         return Problem.tooLarge("the request line may have " + Limits.REQUEST_LINE_BYTES + " bytes, and the headers "
                 + Limits.HEADER_BYTES + " bytes in " + Limits.HEADER_FIELDS + " fields");
     }

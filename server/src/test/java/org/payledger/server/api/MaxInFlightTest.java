@@ -136,6 +136,72 @@ class MaxInFlightTest {
         assertThat(node.balance("c")).isEqualTo(1000 - 2 * ITEMS);
     }
 
+    /** Sends a batch whose first item is held at its shard, while the others wait for its place. */
+    private CompletableFuture<Boolean> sendHeldBatch(Wire wire, String secret) throws InterruptedException {
+        var held = new CompletableFuture<Boolean>();
+        gate = held;
+        startingFrames.set(0);
+        byte[] body = json(batch(MaxInFlightTest::payment)).getBytes(StandardCharsets.UTF_8);
+        wire.send(Wire.request("POST", "/v1/batch", body, bearer(secret)));
+        while (startingFrames.get() == 0)
+            Thread.sleep(10);
+        gate = CompletableFuture.completedFuture(true);
+        return held;
+    }
+
+    private static List<Integer> statusesOf(Answer batch) {
+        return batch.json().required("results").valueStream().map(result -> result.required("status").asInt()).toList();
+    }
+
+    @Test
+    @Timeout(60)
+    void noItemStartsOnceItsKeyIsRevoked() throws InterruptedException {
+        Answer key = create("1");
+        try (Wire wire = new Wire(node.server().address())) {
+            CompletableFuture<Boolean> held = sendHeldBatch(wire, key.text("secret"));
+            assertThat(node.call("DELETE", "/v1/api_keys/" + key.text("id"), "", bearer(TestNode.ROOT_KEY)).status())
+                    .isEqualTo(200);
+            held.complete(true);
+            List<Integer> statuses = statusesOf(wire.read());
+            assertThat(statuses.getFirst()).isEqualTo(201);
+            assertThat(statuses.subList(1, ITEMS)).containsOnly(401);
+        }
+        assertThat(node.balance("c")).isEqualTo(998);
+    }
+
+    @Test
+    @Timeout(60)
+    void noItemStartsOnceItsCallerHasLeft() throws InterruptedException {
+        String secret = create("1").text("secret");
+        CompletableFuture<Boolean> held;
+        try (Wire wire = new Wire(node.server().address())) {
+            held = sendHeldBatch(wire, secret);
+            Thread.sleep(2_100);
+        }
+        Thread.sleep(200);
+        held.complete(true);
+        String own = "{'requests':[" + payment(ITEMS) + "]}";
+        while (node.call("POST", "/v1/batch", own, bearer(secret)).status() != 200)
+            Thread.sleep(10);
+        assertThat(node.balance("c")).as("the first item, and the batch behind it").isEqualTo(996);
+    }
+
+    @Test
+    @Timeout(60)
+    void aStoppingNodeAnswersABatchThatWaits() throws InterruptedException {
+        String secret = create("1").text("secret");
+        try (Wire wire = new Wire(node.server().address())) {
+            CompletableFuture<Boolean> held = sendHeldBatch(wire, secret);
+            Thread stopping = Thread.ofPlatform().start(node.server()::close);
+            Thread.sleep(2_000);
+            held.complete(true);
+            List<Integer> statuses = statusesOf(wire.read());
+            stopping.join();
+            assertThat(statuses.getFirst()).isEqualTo(201);
+            assertThat(statuses.subList(1, ITEMS)).containsOnly(503);
+        }
+    }
+
     private static String largePayment(int item) {
         String metadata = IntStream.range(0, 10).mapToObj(field -> "'f" + field + "':'" + "x".repeat(500) + "'")
                 .collect(Collectors.joining(","));

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.server.http.Http2Wire.Sent;
 
 @Timeout(60)
@@ -50,7 +51,8 @@ class Http2Test extends ServerFixture {
                 request("GET", "/write", ""), request("GET", "/write", "", READER), request("GET", "/write", "", ADMIN),
                 request("GET", "/write", "", ADMIN, ADMIN), request("GET", "/write?typo=1", "", ADMIN),
                 request("GET", "/" + "x".repeat(Limits.REQUEST_LINE_BYTES), ""),
-                request("GET", "/file", "", "Large: " + "x".repeat(Limits.HEADER_BYTES + 100)));
+                request("GET", "/file", "", "Large: " + "x".repeat(Limits.HEADER_BYTES + 100)),
+                request("POST", "/echo", "body", "Large: " + "x".repeat(33 << 10)));
     }
 
     private static Arguments request(String method, String path, String body, String... headers) {
@@ -172,13 +174,35 @@ class Http2Test extends ServerFixture {
     void noLineBreakBringsInAHeader() throws IOException {
         Http2Wire wire = open();
 
-        assertThat(wire.send("GET", "/write", "", "Note: a\r\n" + ADMIN).awaitReset())
-                .isEqualTo(Http2Error.PROTOCOL_ERROR);
-        assertThat(wire.send("GET", "/write HTTP/1.1\r\n" + ADMIN + "\r\nNote:", "").awaitReset())
-                .isEqualTo(Http2Error.PROTOCOL_ERROR);
-        assertThat(wire.send("POST", "/echo", "", "Transfer-Encoding: chunked").awaitReset())
-                .isEqualTo(Http2Error.PROTOCOL_ERROR);
+        assertThat(wire.send("GET", "/write", "", "Note: a\r\n" + ADMIN).answer().status()).isEqualTo(400);
+        assertThat(wire.send("GET", "/write HTTP/1.1\r\n" + ADMIN + "\r\nNote:", "").answer().status()).isEqualTo(400);
+        assertThat(wire.send("POST", "/echo", "", "Transfer-Encoding: chunked").answer().status()).isEqualTo(400);
         assertThat(wire.send("POST", "/echo", "fine").answer().body()).isEqualTo("fine");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Key:  leading", "Key: bell\u0007", "Connection: close", "Te: gzip", "Content-Length: many"})
+    void aMalformedRequestGets400AndHarmsNoOther(String header) throws Exception {
+        Http2Wire wire = open();
+        Sent slow = wire.send("GET", "/wait", "");
+        CompletableFuture<Response> slowAnswer = waiting.take();
+
+        Wire.Answer refusal = wire.send("POST", "/slow", "body", ADMIN, header).answer();
+
+        assertThat(refusal.status()).isEqualTo(400);
+        assertThat(refusal.body()).contains("invalid_request");
+        slowAnswer.complete(text("slow"));
+        assertThat(slow.answer().body()).isEqualTo("slow");
+        assertThat(requests).noneMatch(request -> request.has(Permission.ADMIN));
+    }
+
+    @Test
+    void aBodyMayHaveEmptyFrames() throws IOException {
+        Sent request = open().begin("POST", "/echo", false);
+        for (int frame = 0; frame < 10; frame++)
+            request.write("", false);
+
+        assertThat(request.write("late", true).answer().body()).isEqualTo("late");
     }
 
     @Test

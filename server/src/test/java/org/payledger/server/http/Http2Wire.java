@@ -66,7 +66,7 @@ final class Http2Wire implements AutoCloseable {
         }
     }
 
-    final Http2Codec codec = new Http2Codec(false, new Http2ConnectionHandlerBuilder().validateHeaders(false)
+    final Http2Codec codec = new Http2Codec(new Http2ConnectionHandlerBuilder().validateHeaders(false)
             .encoderIgnoreMaxHeaderListSize(true).frameListener(new Frames()));
     private final Socket socket;
     private final Map<Integer, Sent> sent = new HashMap<>();

@@ -3,11 +3,12 @@ package org.payledger.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** What happens to an API key between a request's head and its body. */
+/** What happens to an API key between a request's head and its start. */
 @Timeout(30)
 class LateBodiesTest extends ServerFixture implements Authenticator {
     private static final String HEAD = "POST /upload HTTP/1.1\r\nHost: t\r\n" + ADMIN
@@ -21,6 +22,11 @@ class LateBodiesTest extends ServerFixture implements Authenticator {
     @Override
     public Permission permissionOf(String key) {
         return revoked ? Permission.PUBLIC : role;
+    }
+
+    @Override
+    public OptionalInt maxInFlightOf(String key) {
+        return OptionalInt.of(1);
     }
 
     @Override
@@ -81,6 +87,20 @@ class LateBodiesTest extends ServerFixture implements Authenticator {
         assertThat(wire.read().status()).isEqualTo(100);
         assertThat(wire.send("x").read().body()).isEqualTo("done");
         assertThat(wire.call("GET", "/names/next/text", "").body()).isEqualTo("next");
+    }
+
+    @Test
+    void aRequestThatWaitedInLineIsRefusedIfItsKeyWasRevokedMeanwhile() throws InterruptedException {
+        HttpServer server = start(Limits.DEFAULT, loops, this);
+        Wire wire = connect(server);
+        String post = "POST /slow HTTP/1.1\r\nHost: t\r\n" + ADMIN + "\r\nContent-Length: 0\r\n\r\n";
+        wire.send(post + post);
+        CompletableFuture<Response> first = waiting.take();
+        Thread.sleep(200);
+        revoked = true;
+        first.complete(text("first"));
+        assertThat(wire.read().body()).isEqualTo("first");
+        assertThat(wire.read().status()).isEqualTo(401);
     }
 
     @Test

@@ -218,10 +218,10 @@ class EarlierReleasesTest {
         assertThat(confirmed.status()).as("%s", confirmed).isZero();
     }
 
-    /** The changelog's step for a {@code stripe} section that has no key. */
+    /** The changelog's step for a {@code stripe} section that has no key. A recorded address is replaced too. */
     private static void giveStripeAKey(Path config) throws IOException {
         JsonNode json = Json.MAPPER.readTree(config);
-        if (json.get("stripe") instanceof ObjectNode stripe && !stripe.has("api_key"))
+        if (json.get("stripe") instanceof ObjectNode stripe)
             stripe.put("url", StripeStandIn.start()).put("api_key", StripeStandIn.API_KEY);
         Json.MAPPER.writeValue(config, json);
     }

@@ -49,7 +49,8 @@ class ReleaseRecorderTest {
     private static final String SETTINGS = """
             {"allow_plain_text": false, "peer_overrides": {},
              "healing": {"quick_seconds": 10, "thorough_seconds": 300, "backfill_seconds": 86400, "readers": 8},
-             "stripe": {"webhook_secrets": ["whsec_0123456789abcdef"], "test_mode": true},
+             "stripe": {"webhook_secrets": ["whsec_0123456789abcdef"], "test_mode": true,
+               "url": "http://127.0.0.1:1", "api_key": "rk_test_recorded"},
              "tuning": {"store_memory_mb": 64, "http_threads": 1, "peer_threads": 1, "election_timeout_ms": 200,
                "checkpoint_log_mb": 1, "rebuild_after_seconds": 600, "stop_delay_seconds": 0, "gather_micros": 3000}}
             """;
