@@ -181,7 +181,8 @@ class Http2Test extends ServerFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"Key:  leading", "Key: bell\u0007", "Connection: close", "Te: gzip", "Content-Length: many"})
+    @ValueSource(strings = {"Key:  leading", "Key: bell\u0007", "Connection: close", "Te: gzip",
+            "Content-Length: many"})
     void aMalformedRequestGets400AndHarmsNoOther(String header) throws Exception {
         Http2Wire wire = open();
         Sent slow = wire.send("GET", "/wait", "");
