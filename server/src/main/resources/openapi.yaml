@@ -1211,7 +1211,8 @@ paths:
       summary: Raise the cluster's version, which switches its rules and formats on for good (admin)
       description: >-
         It is 422 `cluster_change_refused` unless every node answers and supports the version, apart from dead ones whose
-        replicas have been rebuilt. A version that has been reached changes nothing.
+        replicas have been rebuilt. It answers 200 once every node and every shard follows the version, and 503 if one
+        has yet to after five seconds. A version that has been reached changes nothing.
       requestBody:
         required: true
         content:

@@ -337,6 +337,11 @@ public final class Gateway {
         return snapshots.tick(shard).thenApply(reply -> ((Reply.Status) reply).status().clock());
     }
 
+    /** Has every shard write a log entry, and returns their statuses after it. */
+    public CompletableFuture<List<ShardStatus>> tickAll() {
+        return snapshots.tickAll();
+    }
+
     /** Every account's balance. Without a time, the first page takes the present one and the cursor keeps it. */
     public CompletableFuture<Page<Balance>> balances(@Nullable Long asOf, @Nullable String cursor, int limit) {
         return balances(asOf, 0, 1, cursor, limit);

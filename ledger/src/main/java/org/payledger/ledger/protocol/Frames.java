@@ -47,17 +47,18 @@ public final class Frames {
         return in.readFixed();
     }
 
-    /** Whether a frame of queries asks for nothing that the passing of time could change. False for a malformed one. */
-    public static boolean isTimeless(byte[] frame) {
+    /** The most that any query of a frame needs. A malformed frame needs the most of all. */
+    public static Traits.Freshness freshnessOf(byte[] frame) {
         try {
+            Traits.Freshness most = Traits.Freshness.TIMELESS;
             Decoder in = new Decoder(frame);
             for (open(in); in.hasMore();) {
-                Query query = QUERIES.read(in);
-                if (!(query instanceof Query.GetRegister || query instanceof Query.Doubts)) return false;
+                Traits.Freshness needed = Traits.freshnessOf(QUERIES.read(in));
+                if (needed.compareTo(most) > 0) most = needed;
             }
-            return true;
+            return most;
         } catch (MalformedException _) {
-            return false;
+            return Traits.Freshness.TODAY;
         }
     }
 

@@ -22,6 +22,7 @@ import org.payledger.ledger.protocol.Move;
 import org.payledger.ledger.protocol.Referral;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.protocol.SuccessNotice;
+import org.payledger.ledger.protocol.Traits;
 import org.payledger.ledger.protocol.UncheckedStop;
 import org.payledger.ledger.protocol.Volume;
 import org.payledger.ledger.protocol.flat.KeyedCommand;
@@ -67,15 +68,6 @@ final class Commands {
         return state.holds.stops.barsWrites(state.jumps.lagMicros());
     }
 
-    /** Whether it may record a caller's request or a processor's notice. Keyed operations are asked about where they are applied. */
-    private static boolean isDated(Command command) {
-        return command instanceof Command.Create || command instanceof Command.Deliver
-                || command instanceof Command.DeliverByKey || command instanceof Command.CheckKey
-                || command instanceof Command.SettleKey || command instanceof Command.ReviewParked
-                || command instanceof Command.Renew || command instanceof Command.Redirect
-                || (command instanceof Command.FileCharge file && !file.notices().isEmpty());
-    }
-
     private Reply apply(KeyedCommand command) {
         if (awaitsDate()) return DATE_UNCONFIRMED;
         return command.aided && !admit(command.evidence) ? state.fences.refusal() : state.keyed.apply(command);
@@ -112,7 +104,7 @@ final class Commands {
 
     private Reply apply(Command command) {
         if (state.backfillWait.holdsBack(command)) return state.backfillWait.refusal();
-        if (awaitsDate() && isDated(command)) return DATE_UNCONFIRMED;
+        if (awaitsDate() && Traits.waitsForDate(command)) return DATE_UNCONFIRMED;
         return switch (command) {
             case Command.ReserveKey _,Command.Execute _ -> apply(KeyedCommand.of(command));
             case Command.Renew renew -> state.keyed.renew(renew);

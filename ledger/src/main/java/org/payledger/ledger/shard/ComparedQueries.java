@@ -8,14 +8,11 @@ import org.payledger.codec.Decoder;
 import org.payledger.codec.Encoder;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.protocol.Frames;
-import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.protocol.Traits;
 import org.payledger.ledger.shard.keys.LiveReservations;
 
-/**
- * Those of a frame's queries whose answers reach callers, or move to another shard. Each has the same answer on every replica with the same
- * {@link Shard#clock}. That is not so of all the background work's, some of which use what only a leader remembers.
- */
+/** Those of a frame's queries that a follower must {@linkplain Traits#isConfirmed confirm}. */
 public final class ComparedQueries {
     private static final int PARCELS = Codec.tagOf(Reply.Parcels.class);
 
@@ -38,7 +35,7 @@ public final class ComparedQueries {
         int count = 0;
         for (; in.hasMore(); count++) {
             int start = in.position();
-            if (isCompared(Frames.QUERIES.read(in))) kept.writeRaw(whole, start, in.position() - start);
+            if (Traits.isConfirmed(Frames.QUERIES.read(in))) kept.writeRaw(whole, start, in.position() - start);
             else
                 others.set(count);
         }
@@ -85,20 +82,5 @@ public final class ComparedQueries {
                 && Frames.REPLIES
                         .read(new Decoder(replies, start, replies.length - start)) instanceof Reply.Parcels page
                 && LiveReservations.wasCutShort(page.cursor());
-    }
-
-    private static boolean isCompared(Query query) {
-        return switch (query) {
-            case Query.HomeOf _,Query.PartOf _,Query.OutlineOf _,Query.SharesOf _,Query.BalanceAt _,Query.Homes _ ->
-                true;
-            case Query.Find _,Query.FindSmall _,Query.FindKey _,Query.ReservationOf _,Query.Timeline _,Query.SealAt _ ->
-                true;
-            case Query.Indexed _,Query.Summing _,Query.ChargeIndex _,Query.ChargeFile _,Query.ListedUse _ -> true;
-            case Query.Entries _,Query.EarlierEntries _,Query.Records _,Query.Cases _,Query.GetRegister _ -> true;
-            case Query.HomeAndSales _,Query.PartAndSales _ -> true;
-            case Query.Reservations _,Query.Packed _,Query.FormerHomes _ -> true;
-            case Query.Aided aided -> isCompared(aided.inner());
-            default -> false;
-        };
     }
 }

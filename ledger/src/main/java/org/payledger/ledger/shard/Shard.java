@@ -142,6 +142,11 @@ public final class Shard {
         state.holds.noteLapsed(state.header.ageing.seenUntil(reading));
     }
 
+    /** Before {@link #begin}: says that a longer step of the stopwatch is an outage, which ages holds but not keys. */
+    public void takeForAnOutage(long longestStepMicros) {
+        state.header.ageing.limitNextStep(longestStepMicros);
+    }
+
     /** Applies a frame of commands. Returns the frame of replies, or no bytes if nobody waits for it here. */
     public byte[] apply(byte[] frame, boolean reply) {
         return apply(new Decoder(frame), reply, Resends.NO_ID);

@@ -22,6 +22,7 @@ import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.PayoutTerms;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
+import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.Split;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Evidence;
@@ -203,6 +204,20 @@ final class PayoutTermsTest extends TermsScript {
         assertThat(value(payout.finish()).entries().getLast().amount()).isEqualTo(600);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void aPayoutThatIsUnderWayAtMidnightTakesAllOfOneDaysPayable(int home) {
+        setTerms(1, 0, 0);
+        applied(transfer(BANK, shop, 1));
+        soldOn(home, 100);
+        soldOn(1, 700);
+        world.pass(DAY - world.date(0) % DAY - 1_000_000);
+        Race payout = new Race(1, Query.PartAndSales.class::isInstance, payOut(9999), home);
+        for (int shard = 0; shard < 4; shard++)
+            world.setDate(shard, 2_000_000);
+        assertThat(value(payout.finish()).entries().getLast().amount()).isEqualTo(801);
+    }
+
     @Test
     void stricterTermsVoidTheReports() {
         setTerms(0, 1000, 5);
@@ -273,8 +288,16 @@ final class PayoutTermsTest extends TermsScript {
         private final Runnable release;
 
         Race(int shard, Predicate<Object> message, Operation operation) {
+            this(shard, message, operation, 0);
+        }
+
+        /** It runs on shard 0, since its gateway does not hear of the shop's new home. */
+        Race(int shard, Predicate<Object> message, Operation operation, int home) {
+            SlotMap firstMap = world.map();
+            if (home != 0) move(shop, home);
             CompletableFuture<Runnable> held = port.holdReply(shard, message);
-            outcome = new Gateway(port, gateway.rules(), world::map).submit(newKeyOn(0), operation);
+            outcome = new Gateway(port, gateway.rules(), home == 0 ? world::map : () -> firstMap)
+                    .submit(newKeyOn(0), operation);
             release = world.await(held);
         }
 

@@ -49,10 +49,14 @@ public final class Finalization {
         if (version <= map.clusterVersion()) return map;
         List<String> obstacles = obstacles(version, map, reports);
         if (obstacles.isEmpty()) return map.atClusterVersion(version);
-        int unnamed = obstacles.size() - NODES_NAMED;
         throw new IllegalArgumentException("every node must run a release that supports version " + version + ", but "
-                + String.join(", ", obstacles.stream().limit(NODES_NAMED).toList())
-                + (unnamed > 0 ? ", and " + unnamed + " more are not ready" : ""));
+                + someOf(obstacles));
+    }
+
+    static String someOf(List<String> obstacles) {
+        int unnamed = obstacles.size() - NODES_NAMED;
+        return String.join(", ", obstacles.stream().limit(NODES_NAMED).toList())
+                + (unnamed > 0 ? ", and " + unnamed + " more" : "");
     }
 
     /** Takes the map to the version that this node goes by, if a forced quorum has put that ahead of it. */

@@ -6,6 +6,7 @@ import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.payledger.consensus.Replica;
 import org.payledger.consensus.ReplicaStatus.Phase;
+import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.runtime.Loop;
 import org.payledger.server.host.log.Batches;
 import org.payledger.server.host.log.Cadence;
@@ -53,7 +54,8 @@ final class HostParts {
         this.loop = loop;
         this.state = state;
         this.replica = replica;
-        timekeeper = new Timekeeper(number, () -> loop.random().nextLong());
+        timekeeper = new Timekeeper(number, () -> loop.random().nextLong(),
+                () -> clusterVersion.getAsInt() >= RuleVersion.V0_9.number());
         batches = new Batches(number, peers.self(), loop, state, clock, clusterVersion, timekeeper, replica::status);
         soundTime = new SoundTime(replica::status);
         crossCheck = new CrossCheck(number, loop, peers, replica);

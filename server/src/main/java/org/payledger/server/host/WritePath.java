@@ -208,16 +208,24 @@ final class WritePath implements Proposals.Log, ReadAhead.Log {
 
     /**
      * A shard learns of a forced quorum, of an upgrade and of the time from its next entry. Until then it would answer as if it had
-     * lost nothing, or as if no hold had expired during an outage.
+     * lost nothing, or as if no hold had expired during an outage, or as if it were still yesterday.
      */
     private void read(Shard shard, CheckedFrame frame, Caller caller) {
         if (shard.forcedQuorums() < parts.replica.status().forcedQuorums() || shard.isAtUnservedVersion())
             afterAnEntry(caller, () -> admit(Access.READ, frame, caller));
-        else if (shard.mayHaveOpenHolds() && !parts.timekeeper.isStateRecent(parts.batches.steadyMicros())
-                && !Frames.isTimeless(frame.frame().calls()))
-            afterAnEntry(caller, () -> offerRead(frame, caller));
+        else if (isTooOldFor(frame, shard)) afterAnEntry(caller, () -> offerRead(frame, caller));
         else
             offerRead(frame, caller);
+    }
+
+    private boolean isTooOldFor(CheckedFrame frame, Shard shard) {
+        boolean missesHolds = shard.mayHaveOpenHolds() && !parts.timekeeper.isStateRecent(parts.batches.steadyMicros());
+        if (!missesHolds && !parts.batches.wouldBeginADay(shard)) return false;
+        return switch (Frames.freshnessOf(frame.frame().calls())) {
+            case TIMELESS -> false;
+            case RECENT -> missesHolds;
+            case TODAY -> true;
+        };
     }
 
     private void offerRead(CheckedFrame frame, Caller caller) {

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.calls.ShardPort.Access;
 import org.payledger.ledger.protocol.Frames;
+import org.payledger.ledger.protocol.Traits;
 import org.payledger.server.auth.KeyTable;
 
 @Timeout(30)
@@ -36,9 +37,11 @@ class KeyLeaseTest {
             } while (status == 503);
             assertThat(status).isEqualTo(404);
         }
-        assertThat(readsOfEachGateway).anyMatch(reads -> !reads.stream().allMatch(Frames::isTimeless))
+        assertThat(readsOfEachGateway).anyMatch(
+                reads -> !reads.stream().allMatch(frame -> Frames.freshnessOf(frame) == Traits.Freshness.TIMELESS))
                 .filteredOn(reads -> reads.stream().anyMatch(KeyLeaseTest::readsKeys)).isNotEmpty()
-                .allMatch(reads -> reads.stream().allMatch(Frames::isTimeless));
+                .allMatch(reads -> reads.stream()
+                        .allMatch(frame -> Frames.freshnessOf(frame) == Traits.Freshness.TIMELESS));
     }
 
     private static boolean readsKeys(byte[] frame) {

@@ -15,9 +15,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.gateway.janitor.Janitor;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
+import org.payledger.ledger.model.PayoutTerms;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.server.host.ShardHost;
 import org.payledger.server.process.ClockCheck;
@@ -60,6 +62,55 @@ final class LedgerTimeTest extends LedgerTimeScript {
         cluster.scheduler.runFor(Duration.ofSeconds(150));
         simulation.network().heal();
         assertHoldEndsAt(started(cluster), expiry);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesOneOfOverTenMinutes(boolean twoStop) {
+        Cluster cluster = started(Plan.calm());
+        long expiry = placeHold(cluster, 750);
+        cluster.scheduler.runFor(Duration.ofSeconds(1));
+        List.of(0, 1, 2).forEach(id -> simulation.network().cut(id, (id + 1) % 3));
+        if (twoStop) List.of(0, 1).forEach(id -> cluster.machine(id).kill());
+        cluster.scheduler.runFor(Duration.ofSeconds(700));
+        simulation.network().heal();
+        assertHoldEndsAt(started(cluster), expiry);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {20, 150, 700})
+    void partitionsAgeNoKey(int seconds) {
+        Cluster cluster = started(Plan.calm().withShortKeys());
+        openAccounts(cluster);
+        var payment = new Operation.Transfer("ann", "shop", 1, "USD", Metadata.NONE);
+        var first = assertApplied(cluster, "key", payment);
+        long life = KeyExpiry.RETENTION.plus(KeyExpiry.WINDOW.multipliedBy(2)).toSeconds();
+        for (long passed = 0; passed <= life; passed += seconds) {
+            List.of(0, 1, 2).forEach(id -> simulation.network().cut(id, (id + 1) % 3));
+            cluster.scheduler.runFor(Duration.ofSeconds(seconds));
+            simulation.network().heal();
+            call(cluster, Janitor::forgetKeys);
+            cluster.scheduler.runFor(Duration.ofSeconds(1));
+        }
+        call(cluster, Janitor::forgetKeys);
+        assertThat(assertApplied(cluster, "key", payment).id()).isEqualTo(first.id());
+    }
+
+    @Test
+    void theFirstReadOfAnIdleShardAfterMidnightIsOfTheNewDay() {
+        Cluster cluster = started(Plan.calm());
+        openAccounts(cluster);
+        assertApplied(cluster, "terms", new Operation.SetTerms("shop", new PayoutTerms(1, 0, 0), Metadata.NONE));
+        long now = cluster.machine(0).wallMicros();
+        long midnight = PayoutTerms.startOfDay(now) + Duration.ofDays(1).toNanos() / 1000;
+        cluster.ids().forEach(id -> cluster.machine(id).kill());
+        shiftClocks(cluster, Duration.ofNanos(1000 * (midnight - now)).minusSeconds(30));
+        call(started(cluster), gateway -> gateway.advanceTime(cluster.machine(0).wallMicros()));
+        assertApplied(cluster, "sale", new Operation.Payment("ann", "shop", 10, 0, "USD", Metadata.NONE));
+        cluster.scheduler.runFor(Duration.ofNanos(1000 * (midnight - cluster.machine(0).wallMicros())).minusMillis(50));
+        assertThat(call(cluster, gateway -> gateway.payable("shop")).orElseThrow().payable()).isZero();
+        cluster.scheduler.runFor(Duration.ofMillis(70));
+        assertThat(call(cluster, gateway -> gateway.payable("shop")).orElseThrow().payable()).isEqualTo(10);
     }
 
     /** One follower restarts while there is no leader, and the other is slow to stand. */

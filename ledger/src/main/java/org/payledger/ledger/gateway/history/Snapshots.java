@@ -152,7 +152,7 @@ public final class Snapshots {
                 .thenCompose(_ -> past(calls.clock()));
     }
 
-    private CompletableFuture<List<ShardStatus>> tickAll() {
+    public CompletableFuture<List<ShardStatus>> tickAll() {
         return EveryShard.statuses(calls, this::tick);
     }
 

@@ -15,6 +15,7 @@ import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.protocol.SalesWindow;
 import org.payledger.ledger.shard.state.Header;
 import org.payledger.ledger.shard.state.OwnedSlots;
+import org.payledger.ledger.shard.state.RuleVersion;
 
 /**
  * A shard's side of payout terms. Only a merchant's home knows them. Before a debit that they limit, the gateway takes every part's
@@ -79,15 +80,21 @@ public final class Withholding {
                 PayoutTerms.dayOf(header.clock));
     }
 
-    /** The latest reports, unless the terms have changed or the home has moved since. An earlier day's only withhold more. */
+    /** The latest reports, unless the terms or the day have changed since, or the home has moved. */
     private Evidence.@Nullable Sold reportsFor(Account home, List<Evidence> evidence) {
         for (Evidence item : evidence.reversed()) {
             if (!(item instanceof Evidence.Sold reports) || !item.account().equals(home.id())) continue;
             boolean holds = reports.home() == ownedSlots.shard && reports.era() == home.counters().era()
                     && reports.window().terms().equals(home.terms())
-                    && reports.window().today() <= PayoutTerms.dayOf(header.clock);
+                    && isCurrent(reports.window());
             return holds ? reports : null;
         }
         return null;
+    }
+
+    /** Earlier rules took an earlier day's reports too, and so judged the parts' sales by another day than the home's. */
+    private boolean isCurrent(SalesWindow window) {
+        long today = PayoutTerms.dayOf(header.clock);
+        return header.follows(RuleVersion.V0_9) ? window.today() == today : window.today() <= today;
     }
 }

@@ -11,7 +11,7 @@ import org.payledger.ledger.protocol.Gap;
 
 /**
  * How old things really are. Ledger time follows the date, which may jump, so only what the leaders' stopwatches saw
- * pass makes a key older. The rest is kept as {@link Gap}s. A jump or downtime thus only keeps keys for longer.
+ * pass while the shard served makes a key older. The rest is kept as {@link Gap}s. A jump or downtime thus only keeps keys for longer.
  */
 public final class Ageing {
     /** A year after 1970. A shard that is added later counts from 0 until another shard's time reaches it. */
@@ -39,6 +39,7 @@ public final class Ageing {
     private long loose;
     private long gapMicros;
     private long floor;
+    private long longestStepMicros = Long.MAX_VALUE;
     /** Whether only {@link #forgetBefore} moves the horizon. */
     private boolean shared;
 
@@ -77,9 +78,16 @@ public final class Ageing {
         return Math.max(1, micros - micros / SLOWING);
     }
 
+    /** If the stopwatch has seen more than this pass by the next entry, the shard was not serving, and all of it is a gap. */
+    public void limitNextStep(long micros) {
+        longestStepMicros = micros;
+    }
+
     /** Notes that ledger time has advanced, at the start of a log entry. Without a reading, all of it counts. */
     public void enter(@Nullable Stopwatch next, long from, long to) {
-        if (next != null) skip(to - from - seenUntil(next), to);
+        long served = seenUntil(next) > longestStepMicros ? 0 : seenUntil(next);
+        longestStepMicros = Long.MAX_VALUE;
+        if (next != null) skip(to - from - served, to);
         last = next;
         dropPassedGaps(to);
     }

@@ -21,6 +21,7 @@ import org.payledger.server.cluster.Finalization;
 import org.payledger.server.cluster.HeapRoom;
 import org.payledger.server.cluster.Member;
 import org.payledger.server.cluster.NodeReport;
+import org.payledger.server.cluster.VersionBarrier;
 import org.payledger.server.cluster.ZoneSpread;
 import org.payledger.server.config.ConfigFiles;
 import org.payledger.server.http.Authenticator;
@@ -84,8 +85,8 @@ public final class ClusterApi {
         routes.post("/v1/cluster/finalize", Permission.ADMIN, request -> {
             int version = (int) request.fields("version").integer("version", 1, Integer.MAX_VALUE);
             Act act = Act.by(request.actor(), "cluster.finalize", Integer.toString(version));
-            return node.register().latest().thenCompose(this::reports)
-                    .thenCompose(reports -> change(act, map -> Finalization.to(version, map, reports)));
+            return new VersionBarrier(node, census).around(version, act, () -> reports(node.map())
+                    .thenCompose(reports -> change(act, map -> Finalization.to(version, map, reports))));
         });
     }
 

@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Decoder;
 import org.payledger.codec.LaterFormat;
@@ -36,6 +37,8 @@ public record Batch(RuleVersion rules, long clockMicros, long doubtedMicros, @Nu
         }
     }
 
+    /** A shard that serves logs an entry every second, and elects a leader in about as long. */
+    private static final long LONGEST_SERVING_STEP_MICROS = TimeUnit.SECONDS.toMicros(5);
     private static final byte UNTIMED = 1;
     private static final byte COUNTED = 3;
     private static final byte FORMAT = 4;
@@ -72,6 +75,7 @@ public record Batch(RuleVersion rules, long clockMicros, long doubtedMicros, @Nu
     public void beginOn(Shard shard) {
         shard.doubtClocks(doubtedMicros);
         shard.noteLapsed(lapsed);
+        if (rules.atLeast(RuleVersion.V0_9)) shard.takeForAnOutage(LONGEST_SERVING_STEP_MICROS);
         shard.begin(rules, clockMicros, stopwatch, forcedQuorums);
     }
 

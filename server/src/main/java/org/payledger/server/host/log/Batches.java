@@ -9,6 +9,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.ledger.gateway.calls.Unavailable;
+import org.payledger.ledger.model.PayoutTerms;
 import org.payledger.ledger.protocol.UncheckedStop;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.shard.state.RuleVersion;
@@ -132,6 +133,12 @@ public final class Batches {
         if (open != null) reachedMicros = open.shard().reachedDate();
         return clock.dateFor(number, replica.members(), replica.forcedQuorums() > 0,
                 open != null && open.shard().clock() == 0);
+    }
+
+    /** Whether an entry would take the shard into a later UTC day. */
+    public boolean wouldBeginADay(Shard shard) {
+        EntryDate now = dateFor(status.get()).orElse(null);
+        return now != null && shard.lagMicros() == 0 && PayoutTerms.startOfDay(now.micros()) > shard.clock();
     }
 
     /** The monotonic clock that the stopwatch goes by. Any thread may ask. */

@@ -3,6 +3,7 @@ package org.payledger.server.host.time;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.shard.state.Stopwatch;
@@ -49,6 +50,7 @@ public final class Timekeeper {
 
     private final int shard;
     private final LongSupplier random;
+    private final BooleanSupplier outagesAgeNoKeys;
     /** Null unless this replica is in step. */
     private @Nullable Step step;
     /** The log's run, as far as is known, if this replica is not in step with it. */
@@ -63,7 +65,9 @@ public final class Timekeeper {
     /** For the log's latest runs, what the run before each read as it began. */
     private final SequencedMap<Long, Stopwatch> origins = new LinkedHashMap<>();
 
-    public Timekeeper(int shard, LongSupplier random) {
+    /** @param outagesAgeNoKeys whether the cluster's rules say so. Otherwise an outage of over ten minutes must end the run */
+    public Timekeeper(int shard, LongSupplier random, BooleanSupplier outagesAgeNoKeys) {
+        this.outagesAgeNoKeys = outagesAgeNoKeys;
         this.shard = shard;
         this.random = random;
     }
@@ -157,7 +161,8 @@ public final class Timekeeper {
             return false;
         }
         long seen = Math.min(own.microsAt(nowMicros), reading.micros() + theirs.ageMicros() + roundTripMicros);
-        step = new Step(new Stopwatch(reading.run(), seen), own.dateMicros, seen, nowMicros, false);
+        long outage = outagesAgeNoKeys.getAsBoolean() ? seen - own.written.micros() : 0;
+        step = new Step(new Stopwatch(reading.run(), seen), own.dateMicros + outage, seen, nowMicros, false);
         lapsed = null;
         return true;
     }

@@ -12,7 +12,7 @@ import org.payledger.ledger.shard.state.Stopwatch;
 class TimekeeperTest {
     private static final long SECOND = 1_000_000;
 
-    private final Timekeeper keeper = new Timekeeper(0, new AtomicLong(7)::getAndIncrement);
+    private final Timekeeper keeper = new Timekeeper(0, new AtomicLong(7)::getAndIncrement, () -> true);
 
     @Test
     void aLeaderVouchesOnlyForShortSteps() {
@@ -114,7 +114,7 @@ class TimekeeperTest {
     void aReplicaThatHasHeardNothingForAMinuteIsOutOfStep() {
         keeper.heard(ofLeader(3, 0), 0, 0);
         assertThat(Objects.requireNonNull(keeper.sighting(59 * SECOND)).isSecondHand()).isTrue();
-        var other = new Timekeeper(0, () -> 9);
+        var other = new Timekeeper(0, () -> 9, () -> true);
         other.heard(Objects.requireNonNull(keeper.sighting(61 * SECOND)), 0, 0);
         assertThat(keeper.read(61 * SECOND, 0)).isEqualTo(new Stopwatch(7, 0));
         assertThat(other.read(SECOND, 0)).isEqualTo(new Stopwatch(9, 0));
