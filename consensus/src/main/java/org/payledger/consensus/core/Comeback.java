@@ -33,6 +33,12 @@ final class Comeback {
         welcome = null;
     }
 
+    /** Starts again, because the replica has certainly forgotten something. */
+    void damage(long nonce) {
+        voice = new Voice(Trust.DAMAGED, nonce);
+        welcome = null;
+    }
+
     void appended(Entry entry, RaftLog log) {
         if (entry.kind() != Entry.Kind.WELCOME || (welcome != null && log.holds(welcome))) return;
         for (ByteBuffer nonces = ByteBuffer.wrap(entry.data()); nonces.remaining() >= Long.BYTES;) {

@@ -232,7 +232,9 @@ public final class Raft {
         if (message instanceof Message.VoteRequest) lastOverheardAt = now;
         holdings.learn(message.holdings());
         if (message.holdings() != null && trust() == Trust.SURE && holdings.of(self) > log.last().index()) doubt();
-        if (abstains) return;
+        if (isUnusedFounder() && showsALeader(message)) comeback.damage(settings.random().nextLong());
+        // A term that it took from an answer would look like one that it had voted in.
+        if (abstains || (isUnusedFounder() && message instanceof Message.Vote && message.term() > term)) return;
         if (message instanceof Message.VoteRequest request && !request.binding()) {
             send(from, answer(request, Elections.grantsPreVote(this, from, request)));
             return;
@@ -406,6 +408,19 @@ public final class Raft {
         check(log.last().term() < term, "single leader", log.last().term(), term);
         candidacies = 0;
         role = new Leader(this, roster, electors);
+    }
+
+    /**
+     * Whether its files are as they were founded, and may have been put in place of lost ones. Such founders all vote in their
+     * first election. So one that hears of a leader before that has forgotten its vote, and counts as an empty disk.
+     */
+    private boolean isUnusedFounder() {
+        return term <= 1 && trust() == Trust.UNSURE && log.last().isFounding();
+    }
+
+    private static boolean showsALeader(Message message) {
+        return message instanceof Message.Append || message instanceof Message.Offer
+                || (message instanceof Message.VoteRequest request && !request.last().isFounding());
     }
 
     private boolean hasSoleVoter() {

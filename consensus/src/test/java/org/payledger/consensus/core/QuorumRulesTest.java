@@ -120,7 +120,7 @@ class QuorumRulesTest {
         group.talk(A, C);
         heartbeat.forEach(group::deliver);
         assertThat(group.raft(C).log.commit()).isEqualTo(group.raft(A).log.commit());
-        assertThat(group.raft(C).trust()).isEqualTo(Trust.UNSURE);
+        assertThat(group.raft(C).trust()).isEqualTo(Trust.DAMAGED);
     }
 
     @Test
