@@ -52,3 +52,23 @@ So the goal is met at these sizes, and not at any size. These figures are arithm
 - A node of 4 GiB fetches the keys first from about 500 million of them on. A planned shard has 8 billion, which are some 400 GB. The archive would have to hold the summaries.
 - Up to an hour of log is replayed first, which at the planned rate is 11 million payments.
 - The command reads all history that had left the nodes.
+
+## Withdrawn in 0.9.0
+
+The option could not be made as safe as a plain restore, so it is gone. Independent testers (models) found three bugs in it, beside the two that were known.
+
+| Fault | What a fix would have needed |
+|---|---|
+| A damaged file is found after payments have resumed, and the shard can never be archived | Making a run's rows again from an earlier checkpoint, while the shard serves |
+| A logged request needs a file whose source is down, and the whole shard waits | Logging each fetched row with its entry, in a new format |
+| Ten retries of old keys stopped new payments for 22 to 31 s while the source hung | A cache of remote blocks, and a refusal before every first read |
+| `status` freed a source that a stopped replica, or a checkpoint, still needed | A record, in the cluster, of which members are whole |
+| For the hours of the fetch, the archive has no checkpoint, so it cannot restore the new cluster | Checkpoints that depend on a second location |
+
+The last is in the idea itself: payments are acknowledged that no restore can reach. And the option never met its goal at the planned size, as the list above shows.
+Its measured gain was 10 to 15 s at 1.6 GB. Taking it out deleted about 1,100 lines, among them the tests of the option and the second, early restore in the simulation of losses.
+That simulation's plain restore is unchanged, and draws the same random numbers.
+
+**What 0.8.0 left half fetched still opens.** A store that meets a stub in its checkpoint takes its own copy of the run if that has arrived, and otherwise fetches and checks the whole file,
+before the replica starts (`StubTest`). Replacing the stubs once, when the node starts, was weighed. It would have had to rewrite the consensus checkpoint's manifest, and would miss a
+checkpoint that a peer of 0.8.0 sends.

@@ -103,13 +103,6 @@ public interface DurableStore extends Store, AutoCloseable {
     /** Any thread may ask. */
     StoreUsage usage();
 
-    /** Null unless it has remote files. Otherwise where they are, and what last kept one from being fetched. Any thread may ask. */
-    @Nullable
-    Fetching fetching();
-
-    /** See {@link #fetching}. */
-    record Fetching(String location, @Nullable String problem) {}
-
     /** Drops whatever was written after the last checkpoint, as a crash would. It blocks. */
     @Override
     void close();

@@ -1,14 +1,15 @@
 package org.payledger.storage;
 
 import java.io.IOException;
+import java.nio.file.Path;
 
-/** Reads the files that a restore has left at its source, until the store has fetched them. Thread-safe. */
+/** Fetches the files that a restore by release 0.8.0 has left at its source. Thread-safe. */
 @FunctionalInterface
 public interface RemoteFiles {
-    RemoteFiles NONE = (location, _, _, _) -> {
-        throw new IOException("this program cannot reach " + location);
+    RemoteFiles NONE = (location, object, _) -> {
+        throw new IOException("only a node can fetch " + object + " from " + location);
     };
 
-    /** Reads so many bytes of an object, or the rest if it has fewer. It blocks. */
-    byte[] read(String location, String object, long offset, int length) throws IOException;
+    /** Copies an object to a file. It blocks. */
+    void download(String location, String object, Path file) throws IOException;
 }

@@ -21,7 +21,7 @@ public interface Storage {
         return new LsmStorage(memoryBytes, maxIndexBytes, random);
     }
 
-    /** The same, for stores that may come of a restore. Those with workers fetch their remote files in the background. */
+    /** The same, for checkpoints that may lack some {@link RemoteFiles}. A store fetches those before it opens. */
     static Storage create(long memoryBytes, long maxIndexBytes, RandomGenerator random, RemoteFiles remote) {
         return new LsmStorage(memoryBytes, maxIndexBytes, random, remote);
     }

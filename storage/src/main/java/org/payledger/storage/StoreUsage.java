@@ -8,7 +8,5 @@ package org.payledger.storage;
  * @param pagedBytes the size of the filters and indexes that are left on disk
  * @param residentBytes the memory for the tables that are held whole, above all the accounts
  * @param bufferBytes the memory for recent writes, and for what views keep of them, which the budget bounds
- * @param remoteBytes the size of the files that a restore has left at its source, and that have yet to be fetched
  */
-public record StoreUsage(long diskBytes, long indexBytes, long pagedBytes, long residentBytes, long bufferBytes,
-        long remoteBytes) {}
+public record StoreUsage(long diskBytes, long indexBytes, long pagedBytes, long residentBytes, long bufferBytes) {}

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
@@ -56,12 +57,10 @@ final class Replay implements AutoCloseable {
         Path files = Files.createDirectories(work.resolve("checkpoint"));
         String manifest = checkpoint.manifest();
         var shared = new SharedFiles(archive.store(), archive.files());
-        if (manifest != null) shared.fetchAll(manifest, files, workshop.deferral(), copied);
+        if (manifest != null) shared.fetchAll(manifest, files, workshop.threads(), copied);
         CheckedFiles.listAllIn(files);
         checked = CheckedFiles.in(files);
-        store = Storage
-                .create(MEMORY_BYTES, Long.MAX_VALUE, workshop.random().split(), RemoteObjects.in(archive.store()))
-                .open(work.resolve("store"));
+        store = Storage.create(MEMORY_BYTES, workshop.random().split()).open(work.resolve("store"));
         try {
             if (manifest != null) store.restore(files);
             Disk.deleteTree(files);
@@ -80,12 +79,13 @@ final class Replay implements AutoCloseable {
      *
      * @param directory is emptied first, and deleted afterwards
      * @param copied told of the bytes as they are fetched
+     * @param threads fetch the files of a checkpoint
      */
     record Workshop(Path directory, LedgerRules rules, SlotMap genesis, RandomGenerator.SplittableGenerator random,
-            LongConsumer copied, Consumer<String> warn, Deferral deferral) {
+            LongConsumer copied, Consumer<String> warn, Executor threads) {
         Workshop(Path directory, LedgerRules rules, SlotMap genesis, RandomGenerator.SplittableGenerator random,
                 LongConsumer copied, Consumer<String> warn) {
-            this(directory, rules, genesis, random, copied, warn, Deferral.NONE);
+            this(directory, rules, genesis, random, copied, warn, Runnable::run);
         }
     }
 

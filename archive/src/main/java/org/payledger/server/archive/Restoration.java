@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
@@ -20,7 +21,6 @@ import org.payledger.server.api.Times;
 import org.payledger.server.objects.BadObject;
 import org.payledger.server.objects.ObjectStore;
 import org.payledger.server.volumes.VolumeFiles;
-import org.payledger.storage.NotFetched;
 import org.payledger.storage.files.CheckedFiles;
 import org.payledger.storage.files.Disk;
 import org.payledger.storage.files.SealedFile;
@@ -32,7 +32,7 @@ import org.payledger.storage.files.SealedFile;
  * @param location of the point's objects
  * @param revoked the hashes of the API keys that the archive knew to be revoked
  * @param history null if no volume has been found
- * @param defersHistory true if the nodes may serve before they have fetched all, and otherwise null
+ * @param defersHistory is ignored. Release 0.8.0 may have written it
  */
 public record Restoration(String location, RestorePoint point, List<String> revoked, @Nullable History history,
         @Since(8) @Nullable Boolean defersHistory) {
@@ -54,10 +54,6 @@ public record Restoration(String location, RestorePoint point, List<String> revo
 
     public Restoration(String location, RestorePoint point, List<String> revoked) {
         this(location, point, revoked, null, null);
-    }
-
-    public Restoration deferringHistory() {
-        return new Restoration(location, point, revoked, history, true);
     }
 
     /**
@@ -82,7 +78,7 @@ public record Restoration(String location, RestorePoint point, List<String> revo
             }
             faults.forEach(fault -> warn.accept(fault.getMessage()));
         }
-        return new Restoration(location, point, revoked, wanted, defersHistory);
+        return new Restoration(location, point, revoked, wanted, null);
     }
 
     public static Restoration read(Path file) throws IOException {
@@ -102,39 +98,25 @@ public record Restoration(String location, RestorePoint point, List<String> revo
     public void fetch(ObjectStore store, int shard, int clusterVersion, Path into,
             RandomGenerator.SplittableGenerator random,
             Listener listener) throws IOException {
-        fill(store, shard, clusterVersion, into, random, listener, Deferral.NONE);
+        fetch(store, shard, clusterVersion, into, random, listener, Runnable::run);
     }
 
-    /**
-     * The same, but it may leave history at the source. If some of that is needed here and cannot be read, it begins again and
-     * fetches all, since only then can it tell which checkpoint is sound.
-     */
+    /** The same, with threads that fetch several files at once. */
     public void fetch(ObjectStore store, int shard, int clusterVersion, Path into,
-            RandomGenerator.SplittableGenerator random, Listener listener, Deferral deferral) throws IOException {
-        try {
-            fill(store, shard, clusterVersion, into, random, listener, deferral);
-        } catch (NotFetched e) {
-            listener.warn().accept(e.getMessage() + ", so all of shard " + shard + " is fetched first");
-            Disk.deleteTree(into);
-            fetch(store, shard, clusterVersion, Files.createDirectories(into), random, listener);
-        }
-    }
-
-    private void fill(ObjectStore store, int shard, int clusterVersion, Path into,
-            RandomGenerator.SplittableGenerator random, Listener listener, Deferral deferral) throws IOException {
+            RandomGenerator.SplittableGenerator random, Listener listener, Executor threads) throws IOException {
         RestorePoint.Replays replays = point.replays();
         if (replays != null && shard < replays.shards().size()) {
             replay(new ClusterArchive(store, replays.cluster()).shard(shard), replays.shards().get(shard),
                     replays.shards().size(), into,
                     new Replay.Workshop(into.resolveSibling(into.getFileName() + ".replay"), point.rules(),
-                            point.genesis(), random, listener.copied(), listener.warn(), deferral));
+                            point.genesis(), random, listener.copied(), listener.warn(), threads));
         } else if (shard < point.cuts().size()) {
-            SharedFiles.ofBackups(store).fetchAll(point.cuts().get(shard).manifest(), into, deferral,
+            SharedFiles.ofBackups(store).fetchAll(point.cuts().get(shard).manifest(), into, threads,
                     listener.copied());
             CheckedFiles.listAllIn(into);
         }
         RestoredShard.prepare(shard, point.shards(), into, point.rules(), point.timeMicros(), clusterVersion, revoked,
-                rows -> relocateVolumes(rows, listener.warn()), random.split(), RemoteObjects.in(store));
+                rows -> relocateVolumes(rows, listener.warn()), random.split());
     }
 
     /** A volume that the source lacks had yet to be copied from an earlier archive. The new cluster goes on with that. */

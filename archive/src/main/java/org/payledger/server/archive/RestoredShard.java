@@ -21,7 +21,6 @@ import org.payledger.ledger.store.Table;
 import org.payledger.server.auth.KeyTable;
 import org.payledger.server.auth.Rescue;
 import org.payledger.storage.DurableStore;
-import org.payledger.storage.RemoteFiles;
 import org.payledger.storage.Storage;
 import org.payledger.storage.files.CheckedFiles;
 import org.payledger.storage.files.Disk;
@@ -48,9 +47,10 @@ public final class RestoredShard {
      */
     public static void prepare(int shard, int shards, Path checkpoint, LedgerRules rules, long timeMicros,
             int clusterVersion, List<String> revoked,
-            Consumer<Store> amend, RandomGenerator random, RemoteFiles remote) throws IOException {
+            Consumer<Store> amend, RandomGenerator random)
+            throws IOException {
         Path work = checkpoint.resolveSibling(checkpoint.getFileName() + ".work");
-        try (DurableStore store = Storage.create(MEMORY_BYTES, Long.MAX_VALUE, random, remote).open(work)) {
+        try (DurableStore store = Storage.create(MEMORY_BYTES, random).open(work)) {
             if (!Disk.list(checkpoint).isEmpty()) store.restore(checkpoint);
             // This throws if the backup is of a later cluster version.
             Header.advanceClock(store, rules, timeMicros);

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
@@ -16,7 +17,6 @@ import org.payledger.server.objects.ObjectStore;
 import org.payledger.storage.DamagedStore;
 import org.payledger.storage.files.Disk;
 import org.payledger.storage.lsm.CheckpointFiles;
-import org.payledger.storage.lsm.run.Stub;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -69,22 +69,19 @@ public record SharedFiles(ObjectStore store, String folder) {
         }
     }
 
-    /** Copies a checkpoint into a directory, durably. Stubs stand in for the files that are deferred. */
-    void fetchAll(String manifest, Path directory, Deferral deferral, LongConsumer copied) throws IOException {
+    /** Copies a checkpoint into a directory, durably, with several files at once if it has threads. */
+    void fetchAll(String manifest, Path directory, Executor threads, LongConsumer copied) throws IOException {
         CheckpointFiles checkpoint = manifest(manifest, directory.resolve(manifest));
         List<String> names = checkpoint.names();
-        Set<String> deferred = checkpoint.history(deferral.newestBytes(), deferral.filterBytes());
+
         var hasFailed = new AtomicBoolean();
-        AllAtOnce.runToTheEnd(IntStream.range(0, names.size()).boxed().toList(), deferral.threads(), number -> {
+        AllAtOnce.runToTheEnd(IntStream.range(0, names.size()).boxed().toList(), threads, number -> {
             if (hasFailed.get()) return false;
             String name = names.get(number);
             try {
-                if (deferred.contains(name)) {
-                    writeStub(checkpoint, name, directory.resolve(name), deferral.location());
-                } else {
-                    fetch(checkpoint, name, directory.resolve(name));
-                    copied.accept(checkpoint.bytesOf(name));
-                }
+
+                fetch(checkpoint, name, directory.resolve(name));
+                copied.accept(checkpoint.bytesOf(name));
                 return true;
             } catch (IOException e) {
                 hasFailed.set(true);
@@ -92,14 +89,6 @@ public record SharedFiles(ObjectStore store, String folder) {
             }
         });
         Disk.syncTree(directory);
-    }
-
-    private void writeStub(CheckpointFiles checkpoint, String name, Path copy, String location) throws IOException {
-        try {
-            checkpoint.writeStub(name, copy, new Stub.Source(location, folder + name), RemoteObjects.in(store));
-        } catch (DamagedStore _) {
-            throw damaged(name);
-        }
     }
 
     /** Makes a directory that only this method writes hold a checkpoint, durably. It fetches only the files that are not there. */

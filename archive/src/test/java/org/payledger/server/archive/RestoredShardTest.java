@@ -35,7 +35,6 @@ import org.payledger.server.api.MemoryLedger;
 import org.payledger.server.auth.KeyTable;
 import org.payledger.server.auth.Rescue;
 import org.payledger.storage.DurableStore;
-import org.payledger.storage.RemoteFiles;
 import org.payledger.storage.Storage;
 
 final class RestoredShardTest {
@@ -56,7 +55,7 @@ final class RestoredShardTest {
             store.export(cut).join();
         }
         long asOf = LAST_ENTRY + 900_000;
-        RestoredShard.prepare(0, 1, cut, RULES, asOf, 7, List.of(), _ -> {}, random, RemoteFiles.NONE);
+        RestoredShard.prepare(0, 1, cut, RULES, asOf, 7, List.of(), _ -> {}, random);
 
         try (DurableStore store = open("new")) {
             store.restore(cut);
@@ -79,7 +78,7 @@ final class RestoredShardTest {
             lastRecord = store.lastPosition();
             store.export(cut).join();
         }
-        RestoredShard.prepare(0, 1, cut, RULES, LAST_ENTRY + 1, 7, List.of(), _ -> {}, random, RemoteFiles.NONE);
+        RestoredShard.prepare(0, 1, cut, RULES, LAST_ENTRY + 1, 7, List.of(), _ -> {}, random);
 
         try (DurableStore store = open("new")) {
             store.restore(cut);
@@ -98,8 +97,8 @@ final class RestoredShardTest {
             enter(store, LAST_ENTRY);
             store.export(cut).join();
         }
-        RestoredShard.prepare(0, 1, cut, RULES, LAST_ENTRY + 1, 7, List.of(), _ -> {}, random, RemoteFiles.NONE);
-        RestoredShard.prepare(0, 1, cut, RULES, LAST_ENTRY + 2, 7, List.of(), _ -> {}, random, RemoteFiles.NONE);
+        RestoredShard.prepare(0, 1, cut, RULES, LAST_ENTRY + 1, 7, List.of(), _ -> {}, random);
+        RestoredShard.prepare(0, 1, cut, RULES, LAST_ENTRY + 2, 7, List.of(), _ -> {}, random);
 
         try (DurableStore store = open("new")) {
             store.restore(cut);
@@ -122,7 +121,7 @@ final class RestoredShardTest {
                     value) -> store.put(Table.REGISTERS, RowKeys.register(name), codec.encode(new Register(2, value))));
             store.export(cut).join();
         }
-        RestoredShard.prepare(0, 1, cut, RULES, LAST_ENTRY + 1, 7, List.of(), _ -> {}, random, RemoteFiles.NONE);
+        RestoredShard.prepare(0, 1, cut, RULES, LAST_ENTRY + 1, 7, List.of(), _ -> {}, random);
 
         try (DurableStore store = open("new")) {
             store.restore(cut);
@@ -136,7 +135,7 @@ final class RestoredShardTest {
     @Test
     void aRevocationIsKeptThoughTheLedgerHadNoKeyYet() throws IOException {
         Path cut = Files.createDirectory(root.resolve("cut"));
-        RestoredShard.prepare(0, 1, cut, RULES, LAST_ENTRY, 7, List.of("abc"), _ -> {}, random, RemoteFiles.NONE);
+        RestoredShard.prepare(0, 1, cut, RULES, LAST_ENTRY, 7, List.of("abc"), _ -> {}, random);
 
         try (DurableStore store = open("new")) {
             store.restore(cut);
@@ -150,7 +149,7 @@ final class RestoredShardTest {
     @ValueSource(ints = {6, 7})
     void onlyAClusterAtVersion7GetsRowsThatTheReleaseBeforeDidNotWrite(int version) throws IOException {
         Path cut = Files.createDirectory(root.resolve("cut"));
-        RestoredShard.prepare(0, 1, cut, RULES, LAST_ENTRY, version, List.of("abc"), _ -> {}, random, RemoteFiles.NONE);
+        RestoredShard.prepare(0, 1, cut, RULES, LAST_ENTRY, version, List.of("abc"), _ -> {}, random);
 
         try (DurableStore store = open("new")) {
             store.restore(cut);

@@ -68,13 +68,6 @@ public final class RestoreCommand implements Callable<Integer> {
     @Option(names = "--fetch-on-nodes", negatable = true, description = "Have each node fetch its own part when it first starts. Default: on, unless the nodes are on loopback or the source is a copied backup in a directory.")
     private @Nullable Boolean fetchOnNodes;
 
-    /**
-     * It spares payments the wait for nearly all of a large ledger's files. It is off since a damaged file is then found too late to
-     * use an earlier checkpoint. Turn it on when an outage costs more than that risk. See journal/serving-during-a-restore.md.
-     */
-    @Option(names = "--serve-early", description = "Have each node fetch its own part, and serve while old history is still arriving. A damaged object is then found only after payments have resumed.")
-    private boolean servesEarly;
-
     @Option(names = "--accept-missing-history", description = "Restore even if some history that had left the nodes is missing or damaged. Balances do not depend on it.")
     private boolean acceptsMissingHistory;
 
@@ -129,8 +122,6 @@ public final class RestoreCommand implements Callable<Integer> {
             throw new CommandFailure("give either --take-over, to replace the ledger's cluster, or --copy, to leave it"
                     + " running", ExitCode.USAGE);
         }
-        if (servesEarly && Boolean.FALSE.equals(fetchOnNodes))
-            throw new CommandFailure("--serve-early needs the nodes to do the fetching", ExitCode.USAGE);
         if (isOldClusterGone && !takesOver)
             throw new CommandFailure("--old-cluster-is-gone needs --take-over", ExitCode.USAGE);
         if (acceptedLossAfter != null && !takesOver)
@@ -175,12 +166,9 @@ public final class RestoreCommand implements Callable<Integer> {
                             + " are named above, or give --accept-missing-history");
         }
         boolean isShared = point.replays() != null || Location.isBucket(restoration.location());
-        boolean onNodes = fetchOnNodes != null
-                ? fetchOnNodes
-                : servesEarly || (isShared && !sites.getFirst().http().isLoopback());
+        boolean onNodes = fetchOnNodes != null ? fetchOnNodes : isShared && !sites.getFirst().http().isLoopback();
         ClusterMap map = onNodes
-                ? directory.foundOnNodes(empty, sites, nodes.security(), JvmOptions.forSites(sites),
-                        servesEarly ? restoration.deferringHistory() : restoration)
+                ? directory.foundOnNodes(empty, sites, nodes.security(), JvmOptions.forSites(sites), restoration)
                 : fetchHere(directory, empty, sites, restoration);
         out.println("Restored the ledger as of " + Times.format(point.timeMicros()) + ".");
         found.notes().forEach(out::println);
@@ -188,12 +176,8 @@ public final class RestoreCommand implements Callable<Integer> {
         else if (ClusterMap.isCopy(map.cluster()))
             out.println("This replaces a copy, and does not stop the cluster which that was copied from.");
         InitCommand.report(out, directory, map, nodes.security());
-        if (onNodes) {
-            out.println("Each node fetches its shards from " + restoration.location() + " when it first starts."
-                    + (!servesEarly
-                            ? ""
-                            : " It may serve before it has all their history, so keep that location as it is until `payledger status` no longer names it."));
-        }
+        if (onNodes)
+            out.println("Each node fetches its shards from " + restoration.location() + " when it first starts.");
         out.println("The restored API keys are off, since any may have been revoked meanwhile."
                 + " Review them with `payledger keys list`, and turn each on with `payledger keys enable ID`.");
         out.println(

@@ -46,8 +46,6 @@ public final class Cuts {
         if (cuts.size() >= MAX_CUTS && !cuts.containsKey(id))
             throw Problem.overloaded("too many backups are under way");
         return host.locally((shard, store) -> {
-            if (store.usage().remoteBytes() > 0)
-                throw Problem.unavailable("shard " + host.number() + " is still fetching its history after a restore");
             Cut cut = cuts.computeIfAbsent(id, _ -> new Cut());
             cut.usedNanos = System.nanoTime();
             // Each request arms the shard again, since a restore replaces it.

@@ -196,8 +196,8 @@ public final class Node {
     public NodeReport complete(NodeReport report) {
         return report.withCluster(
                 Stream.of(reconciler.problems(), rollCall.problems(), recovery.problems(),
-                        FullStop.problems(maps), archiver.problems(),
-                        hosts.all().stream().flatMap(host -> host.fetching().stream()).toList()).flatMap(List::stream)
+                        FullStop.problems(maps), archiver.problems())
+                        .flatMap(List::stream)
                         .toList(),
                 reconciler.vouchedVersion(), rollCall.knownVersion(), archiver.report(),
                 cluster.gossip().describeHindrance());

@@ -10,13 +10,13 @@ import java.util.concurrent.Executors;
 import org.payledger.consensus.Consensus;
 import org.payledger.server.api.Times;
 import org.payledger.server.archive.AllAtOnce;
-import org.payledger.server.archive.Deferral;
 import org.payledger.server.archive.Restoration;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.config.NodeDirectory;
 import org.payledger.server.objects.Location;
 import org.payledger.server.objects.ObjectStore;
 import org.payledger.storage.MemoryLimits;
+import org.payledger.storage.RemoteFiles;
 import org.payledger.storage.files.Disk;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,16 +25,11 @@ import org.slf4j.LoggerFactory;
 final class FirstStates {
     private static final Logger LOG = LoggerFactory.getLogger(FirstStates.class);
     private static final int FILES_AT_ONCE = 8;
-    /** A shard with no more history than this is fetched whole, in a few seconds. Only tests give another size. */
-    private static final long NEWEST_BYTES = Long.getLong("payledger.restoreFirstBytes", 128 << 20);
 
     private FirstStates() {}
 
-    /**
-     * @param map the cluster's first, since a node with anything left to fetch has never run
-     * @param indexBytes the node's limit for filters and indexes
-     */
-    static void fetch(NodeDirectory directory, int node, ClusterMap map, long indexBytes) throws IOException {
+    /** @param map the cluster's first, since a node with anything left to fetch has never run */
+    static void fetch(NodeDirectory directory, int node, ClusterMap map) throws IOException {
         AwaitedImport.take(directory, node, map);
         if (Files.notExists(directory.restoration())) return;
         Restoration restoration = Restoration.read(directory.restoration());
@@ -43,10 +38,7 @@ final class FirstStates {
         try (ObjectStore store = new Location(restoration.location()).open();
                 ExecutorService threads = Executors.newFixedThreadPool(Restoration.AT_ONCE);
                 ExecutorService fileThreads = Executors.newFixedThreadPool(FILES_AT_ONCE)) {
-            var deferral = new Deferral(restoration.location(),
-                    Boolean.TRUE.equals(restoration.defersHistory()) ? NEWEST_BYTES : Long.MAX_VALUE,
-                    Math.min(indexBytes, MemoryLimits.storeBytes()) / 2 / Math.max(1, map.shardsOn(node).size()),
-                    fileThreads);
+
             AllAtOnce.run(map.shardsOn(node), threads, shard -> {
                 if (Consensus.hasLog(directory.consensus(), shard)) return false;
                 Path work = directory.archiveCopy(shard);
@@ -54,7 +46,7 @@ final class FirstStates {
                 Path state = Files.createDirectories(work.resolve("state"));
                 restoration.fetch(store, shard, map.clusterVersion(), state,
                         new SplittableRandom(new SecureRandom().nextLong()),
-                        new Restoration.Listener(_ -> {}, LOG::warn), deferral);
+                        new Restoration.Listener(_ -> {}, LOG::warn), fileThreads);
                 Consensus.found(directory.consensus(), shard, node, map.holdersOf(shard), state);
                 Disk.deleteTree(work);
                 LOG.info("Shard {} can start", shard);
@@ -64,5 +56,12 @@ final class FirstStates {
         Disk.syncTree(directory.consensus());
         Files.delete(directory.restoration());
         Disk.sync(directory.data());
+    }
+
+    /** See {@link RemoteFiles}. */
+    static void download(String location, String object, Path file) throws IOException {
+        try (ObjectStore store = new Location(location).open()) {
+            store.download(object, file);
+        }
     }
 }

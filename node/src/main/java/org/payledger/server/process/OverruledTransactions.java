@@ -44,14 +44,12 @@ final class OverruledTransactions {
     private final Hosts hosts;
     private final Volumes volumes;
     private final BackgroundGateway gateway;
-    private final RemoteFiles remoteFiles;
 
     /** Damaged files would fail again, so a replica is tried once by each process. */
     private final Set<Path> failed = new HashSet<>();
 
     OverruledTransactions(Loop loop, NodeDirectory directory, Maps maps, Hosts hosts, Volumes volumes,
-            BackgroundGateway gateway, RemoteFiles remoteFiles) {
-        this.remoteFiles = remoteFiles;
+            BackgroundGateway gateway) {
         this.gateway = gateway;
         this.loop = loop;
         this.directory = directory;
@@ -111,7 +109,7 @@ final class OverruledTransactions {
 
     private DurableStore rebuild(SetAside old, int number) throws IOException {
         Disk.deleteTree(work());
-        DurableStore store = Storage.create(MEMORY_BYTES, Long.MAX_VALUE, new SecureRandom(), remoteFiles)
+        DurableStore store = Storage.create(MEMORY_BYTES, Long.MAX_VALUE, new SecureRandom(), FirstStates::download)
                 .open(work().resolve("store"));
         try {
             Path checkpoint = old.checkpoint();

@@ -37,7 +37,6 @@ import org.payledger.server.api.ApiServer;
 import org.payledger.server.api.ResendingRoutes;
 import org.payledger.server.api.TimeRoutes;
 import org.payledger.server.api.Traffic;
-import org.payledger.server.archive.RemoteObjects;
 import org.payledger.server.audit.Auditor;
 import org.payledger.server.auth.DoubtedTime;
 import org.payledger.server.backup.CutRoutes;
@@ -86,7 +85,7 @@ public final class Server implements AutoCloseable {
     /** What has been started, the latest first, which is the order in which it stops. */
     private final Deque<AutoCloseable> started;
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    private final RemoteObjects remoteFiles = new RemoteObjects(Location::open);
+
     private final NodeDirectory directory;
     private final NodeConfig config;
     private final Tuning tuning;
@@ -120,8 +119,7 @@ public final class Server implements AutoCloseable {
         Disk.createDirectories(directory.data());
         directory.requireOneFileSystem();
         NativeLibraries.load(directory.data());
-        FirstStates.fetch(directory, config.node(), maps.current(), tuning.indexMemoryBytes());
-        keep(remoteFiles);
+        FirstStates.fetch(directory, config.node(), maps.current());
         directory.adoptEarlierFreshnessMarker(config);
         credentials = new Credentials(directory, config);
         CertificateExpiry.addTo(registry, InstantSource.system(), this::expiry);
@@ -237,7 +235,8 @@ public final class Server implements AutoCloseable {
                 ThisMachine.startedAtNanos());
         var machine = new ThisMachine();
         return new Node.Environment(loops.loops(), network, directory, maps, chart, consensus,
-                Storage.create(tuning.storeMemoryBytes(), tuning.indexMemoryBytes(), new SecureRandom(), remoteFiles),
+                Storage.create(tuning.storeMemoryBytes(), tuning.indexMemoryBytes(), new SecureRandom(),
+                        FirstStates::download),
                 tuning.rebuildAfter(), registry,
                 ThisMachine.compilingMillis(), machine.probeNanos(), machine.core(),
                 new OldCharges(loops.loops().first()), Archiving.DEFAULT);
@@ -273,7 +272,7 @@ public final class Server implements AutoCloseable {
         auditor.addTo(routes);
         keep(new Chore(loop, "list overruled transactions", Duration.ofSeconds(2),
                 new OverruledTransactions(loop, directory, node.cluster().maps(), node.hosts(), node.volumes(),
-                        node.background(), remoteFiles)::round));
+                        node.background())::round));
         keep(new Chore(loop, "list what a takeover lacks", Duration.ofSeconds(2),
                 new UnarchivedTransactions(loop, directory, node.cluster().maps(), node.hosts(), node.volumes(),
                         node.archiver())::round));

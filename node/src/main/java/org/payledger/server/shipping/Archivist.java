@@ -101,8 +101,7 @@ final class Archivist {
         ShardArchive archive = destination.archive.shard(host.number());
         return host.locally((shard, store) -> {
             LogMark mark = host.replica().appliedLog().end();
-            if (!wanted.stretch().isInLineageOf(mark) || mark.index() < wanted.chunk() - 1
-                    || store.usage().remoteBytes() > 0)
+            if (!wanted.stretch().isInLineageOf(mark) || mark.index() < wanted.chunk() - 1)
                 return Optional.<Export>empty();
             return Optional.of(new Export(new Checkpoint.Name(mark.index(), shard.clock(), wanted.chunk()),
                     new Checkpoint(mark, shard.forcings(), self, null, List.of()), store.export(state)));

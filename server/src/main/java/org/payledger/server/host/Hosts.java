@@ -184,7 +184,6 @@ public final class Hosts implements Sightings {
         gauge(host, "applied.index", "The last log entry applied", it -> it.replica().status().appliedIndex());
         gauge(host, "waiting.bytes", "Frames that wait for the log or a quorum round", ShardHost::waitingBytes);
         gauge(host, "disk.bytes", "The store's files", it -> it.usage().diskBytes());
-        gauge(host, "remote.bytes", "Files that a restore has yet to fetch", it -> it.usage().remoteBytes());
         gauge(host, "index.bytes", "Memory for the store's filters and indexes", it -> it.usage().indexBytes());
         gauge(host, "paged.bytes", "Filters and indexes that are left on disk", it -> it.usage().pagedBytes());
         gauge(host, "resident.bytes", "Memory for the tables that are held whole", it -> it.usage().residentBytes());

@@ -60,7 +60,7 @@ final class WritePath implements Proposals.Log, ReadAhead.Log {
                 task -> loop.defer(Loop.Stage.PROPOSE, task), hasOwnLoop);
         readAhead = new ReadAhead(parts.state, parts.replica, parts.rehearsals, this);
         earlyReads = new EarlyReads(parts.state);
-        lastFetch = new LastFetch(parts.state, loop);
+        lastFetch = new LastFetch(parts.state);
     }
 
     /** 1. Takes a frame only if this replica leads, can vouch for its rows and has room. A frame of queries leaves the path here. */

@@ -7,7 +7,6 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.store.Slice;
 import org.payledger.storage.DamagedStore;
-import org.payledger.storage.RemoteFiles;
 import org.payledger.storage.lsm.bytes.Bytes;
 import org.payledger.storage.lsm.bytes.Row;
 import org.payledger.storage.lsm.run.BlockCache;
@@ -21,7 +20,7 @@ final class CheckpointJournal {
     private CheckpointJournal() {}
 
     /** Returns null if the journal does not reach the position. */
-    static byte @Nullable [] read(Path checkpoint, long position, RemoteFiles remote) throws IOException {
+    static byte @Nullable [] read(Path checkpoint, long position) throws IOException {
         Manifest manifest = Manifest.ofCheckpoint(checkpoint);
         if (position < 1 || position > manifest.lastPosition()) return null;
         if (position > manifest.lastPosition() - manifest.journalTail().size()) {
@@ -34,7 +33,9 @@ final class CheckpointJournal {
                     || prefix > info.highestPrefix()) {
                 continue;
             }
-            Run run = Run.alone(checkpoint.resolve(info.file()), info, remote);
+            if (Stub.replaces(checkpoint.resolve(info.file())))
+                throw new IOException("a restore has yet to fetch " + info.file());
+            Run run = Run.alone(checkpoint.resolve(info.file()), info);
             try {
                 Row page = run.cursor(key, BlockCache.NONE).next();
                 if (page != null && Arrays.equals(page.copyKey(), key)) return record(page, position);

@@ -71,7 +71,6 @@ final class DirectoryCheck implements FileCheck {
     }
 
     private boolean finish(RunInfo run, BooleanSupplier enough) throws IOException {
-        if (reading == null && directory.checkStubOf(run)) return true;
         if (reading == null) reading = new Reading(run, directory.pathOf(run), medium);
         // A handle that was kept would still read a file that has been deleted or replaced.
         try (Closeable _ = reading.file::closeIdle) {

@@ -505,11 +505,10 @@ final class Forest {
                         summaries.stream().map(file -> file.firstPrints))
                 .collect(Collectors.partitioningBy(Region::isHeld, Collectors.summingLong(Region::bytes)));
         return new StoreUsage(
-                runs.stream().filter(run -> !run.isRemote()).mapToLong(run -> run.info.fileBytes()).sum()
+                runs.stream().mapToLong(run -> run.info.fileBytes()).sum()
                         + summaries.stream().mapToLong(file -> file.fileBytes).sum(),
                 held.getOrDefault(true, 0L), held.getOrDefault(false, 0L), residentBytes,
-                activeBytes + backlog.frozenBytes() + undo.bytes(),
-                runs.stream().filter(Run::isRemote).mapToLong(run -> run.info.fileBytes()).sum());
+                activeBytes + backlog.frozenBytes() + undo.bytes());
     }
 
     /** Abandons all background work. */

@@ -23,7 +23,7 @@ import org.payledger.storage.lsm.run.PageSums;
 import org.payledger.storage.lsm.run.Run;
 import org.payledger.storage.lsm.run.RunInfo;
 import org.payledger.storage.lsm.run.Shape;
-import org.payledger.storage.lsm.run.Stub;
+
 import org.payledger.storage.lsm.work.Workers;
 
 /** The memory that a node's stores share. */
@@ -163,13 +163,13 @@ public final class LsmStorage implements Storage {
     public void verify(Path checkpoint, String file) throws IOException {
         for (RunInfo run : Manifest.ofCheckpoint(checkpoint).runs()) {
             if (run.file().equals(file)) Run.verify(checkpoint.resolve(file), run);
-            if (file.equals(run.file() + Stub.SUFFIX)) Stub.verify(checkpoint.resolve(run.file()), run);
+
         }
     }
 
     @Override
     public byte @Nullable [] readJournal(Path checkpoint, long position) throws IOException {
-        return CheckpointJournal.read(checkpoint, position, remote);
+        return CheckpointJournal.read(checkpoint, position);
     }
 
     private LsmStore open(Path directory, Workers workers, @Nullable Path checkpoint) {

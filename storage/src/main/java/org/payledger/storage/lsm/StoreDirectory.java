@@ -25,7 +25,6 @@ import org.payledger.storage.lsm.run.RunFile;
 import org.payledger.storage.lsm.run.RunInfo;
 import org.payledger.storage.lsm.run.Segment;
 import org.payledger.storage.lsm.run.Shape;
-import org.payledger.storage.lsm.run.Stub;
 import org.payledger.storage.lsm.summary.SummaryFile;
 import org.payledger.storage.lsm.work.Workers;
 import org.slf4j.Logger;
@@ -42,7 +41,6 @@ final class StoreDirectory {
     final IndexMemory memory;
     final SummaryFiles summaries;
     final Readers readers;
-    final Fetcher fetcher;
     private final Path home;
     private final LsmStorage storage;
     private final Map<String, Run> open = new HashMap<>();
@@ -55,7 +53,6 @@ final class StoreDirectory {
         this.storage = storage;
         memory = storage.indexes;
         summaries = new SummaryFiles(home, storage);
-        fetcher = new Fetcher(this, storage.remote, workers);
     }
 
     /** Reads the manifest, or writes the first one. */
@@ -73,7 +70,8 @@ final class StoreDirectory {
         for (Path file : Disk.list(home)) {
             String name = file.getFileName().toString();
             if (name.contains(Outline.SUFFIX) && !listed.contains(name.replace(Outline.SUFFIX, ""))) Files.delete(file);
-            if (name.endsWith(Stub.SUFFIX) && !listed.contains(name.replace(Stub.SUFFIX, ""))) Files.delete(file);
+            // The checkpoint that the store opens at has each stub that is still needed.
+            if (name.endsWith(Stub.SUFFIX)) Files.delete(file);
         }
         return manifest;
     }
@@ -86,7 +84,7 @@ final class StoreDirectory {
             for (RunInfo info : manifest.runs()) {
                 Path file = source.resolve(info.file());
                 if (source.equals(home)) runs.add(open(info));
-                else if (Stub.replaces(file)) runs.add(adoptRemote(info, file));
+                else if (Stub.replaces(file)) runs.add(fetch(info, file));
                 else
                     runs.add(adopt(info, file, checked.checksumOf(source, info.file()).isPresent()));
             }
@@ -100,12 +98,11 @@ final class StoreDirectory {
     private synchronized Run open(RunInfo info) throws IOException {
         Run run = open.get(info.file());
         if (run != null) {
-            locate(run.file, info);
             run.retain();
         } else {
-            var file = new RunFile(pathOf(info), !Segment.isSealed(info.file()), this::requireOpen);
-            locate(file, info);
-            run = Run.open(file, info, Outline.saved(file.path, info), memory.pages, this::discard);
+            Path path = pathOf(info);
+            run = Run.open(new RunFile(path, !Segment.isSealed(info.file()), this::requireOpen), info,
+                    Outline.saved(path, info), memory.pages, this::discard);
             open.put(info.file(), run);
             Shape shape = Shape.named(info.tree());
             memory.claim(run.filterRegion, shape.needOfFilters(), info.newestMicros());
@@ -114,75 +111,23 @@ final class StoreDirectory {
         return run;
     }
 
-    /** Has a file read from this disk if it is here, and otherwise through its stub. */
-    private void locate(RunFile file, RunInfo info) throws IOException {
-        if (Files.notExists(Stub.beside(file.path))) return;
-        if (Files.notExists(file.path)) {
-            file.useStub(Stub.open(file.path, info, fetcher, this::requireOpen));
-            return;
-        }
-        Disk.sync(home);
-        file.useStub(null);
-        Files.delete(Stub.beside(file.path));
-    }
-
     /** Takes a run of which a checkpoint has only the stub. It may have arrived here since, and then stays if it is sound. */
-    private synchronized Run adoptRemote(RunInfo info, Path source) throws IOException {
-        Path own = pathOf(info);
+    private Run fetch(RunInfo info, Path source) throws IOException {
         try {
-            if (Files.exists(own)) {
-                Run.verify(own, info);
+            if (Files.exists(pathOf(info))) {
+                Run.verify(pathOf(info), info);
                 return open(info);
             }
         } catch (DamagedStore | UncheckedIOException e) {
-            LOG.warn("{} will be fetched again: {}", own, e.getMessage());
+            LOG.warn("{} will be fetched again: {}", pathOf(info), e.getMessage());
         }
-        Path stub = Stub.beside(own);
-        if (Files.notExists(stub) || !Files.isSameFile(stub, Stub.beside(source))) {
-            Stub.verify(source, info);
-            Disk.sync(Stub.beside(source));
-            Files.move(Files.createLink(newRunFile("link"), Stub.beside(source)), stub, StandardCopyOption.ATOMIC_MOVE);
-            Disk.sync(home);
-        }
-        Files.deleteIfExists(own);
-        Run run = open(info);
-        run.file.closeIdle();
-        return run;
-    }
-
-    /** The remote runs that are in use. They are not retained. */
-    synchronized List<Run> remoteRuns() {
-        return closed ? List.of() : open.values().stream().filter(Run::isRemote).toList();
-    }
-
-    /** Creates an empty file for a remote run to arrive in. The next start deletes it. */
-    synchronized Path beginArrival() throws IOException {
-        requireOpen();
-        return Files.createFile(newRunFile("arriving"));
-    }
-
-    /** Puts a file that has been synced and checked in place of its stub, if its run is still wanted. */
-    synchronized void arrived(RunInfo info, Path file) throws IOException {
-        Run run = open.get(info.file());
-        if (closed || run == null || !run.isRemote()) return;
-        Files.move(file, pathOf(info), StandardCopyOption.ATOMIC_MOVE);
-        locate(run.file, info);
-    }
-
-    /** Returns false if the run is not remote. */
-    boolean checkStubOf(RunInfo run) throws IOException {
-        if (!Stub.replaces(pathOf(run))) return false;
+        Path copy = newRunFile("arriving");
         try {
-            Stub.verify(pathOf(run), run);
-        } catch (IOException | UncheckedIOException | DamagedStore e) {
-            if (needs(run) && Files.notExists(pathOf(run))) throw e;
+            Stub.fetch(source, info, storage.remote, copy);
+            return adopt(info, copy, true);
+        } finally {
+            Files.deleteIfExists(copy);
         }
-        return true;
-    }
-
-    private synchronized void link(RunInfo run, Path target) throws IOException {
-        Path file = Stub.replaces(pathOf(run)) ? Stub.beside(pathOf(run)) : pathOf(run);
-        Files.createLink(target.resolve(file.getFileName().toString()), file);
     }
 
     /** A namesake that is another copy is replaced, since damage to it may be the reason for the restore. */
@@ -213,7 +158,7 @@ final class StoreDirectory {
             throws IOException {
         Disk.createDirectories(target);
         for (RunInfo run : manifest.runs())
-            link(run, target);
+            Files.createLink(target.resolve(run.file()), home.resolve(run.file()));
         SummaryFiles.publish(shared, target);
         Disk.sync(target);
         manifest.write(target.resolve((isUnvouched ? Manifest.UNVOUCHED_PREFIX : "") + storage.newName()
@@ -260,7 +205,6 @@ final class StoreDirectory {
         if (closed || listed.contains(file) || open.containsKey(file)) return;
         Files.deleteIfExists(home.resolve(file));
         Files.deleteIfExists(Outline.beside(home.resolve(file)));
-        Files.deleteIfExists(Stub.beside(home.resolve(file)));
     }
 
     /** The runs that the manifest on disk lists, and those in use. */

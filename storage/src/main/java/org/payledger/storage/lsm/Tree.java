@@ -333,8 +333,7 @@ final class Tree {
     }
 
     private boolean isFree(Run run) {
-        return !run.isRemote() && !unmergeable.contains(run.info)
-                && merges.stream().noneMatch(merge -> merge.inputs.contains(run));
+        return !unmergeable.contains(run.info) && merges.stream().noneMatch(merge -> merge.inputs.contains(run));
     }
 
     /** Lets go of the layers. The upkeep must have stopped. */

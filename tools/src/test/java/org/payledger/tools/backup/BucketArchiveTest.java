@@ -93,7 +93,6 @@ class BucketArchiveTest {
             assertRestores("earlier", paidEarlier, revoked, "--from", ARCHIVE, "--as-of", earlier.toString());
             assertRestores("named", paidEarlier, revoked, "--from", named);
             assertRestores("copied", paid.size(), revoked, "--from", BACKUPS, "--fetch-on-nodes");
-            assertRestores("early", paid.size(), revoked, "--from", BACKUPS, "--serve-early");
             TestCluster.Run later = command("restore", "--from", ARCHIVE, "--as-of", "2999-01-01", "--dir",
                     root.resolve("never").toString(), "127.0.0.1:1");
             assertThat(later.status()).isOne();
@@ -168,12 +167,10 @@ class BucketArchiveTest {
                 "127.0.0.1:" + LocalCluster.freePorts(2)), Stream.of(options)).toArray(String[]::new));
         assertThat(run.status()).as("%s", run).isZero();
         NodeDirectory node = NodeDirectory.of(root.resolve(name), 0);
-        boolean servesEarly = List.of(options).contains("--serve-early");
-        if (servesEarly)
-            Files.writeString(node.jvmOptions(), "\n-Dpayledger.restoreFirstBytes=0\n", StandardOpenOption.APPEND);
+
         assertThat(Files.exists(node.consensus()))
                 .as("the command has fetched the shards")
-                .isEqualTo(!List.of(options).contains("--fetch-on-nodes") && !servesEarly);
+                .isEqualTo(!List.of(options).contains("--fetch-on-nodes"));
         try (TestCluster restored = start(name)) {
             LedgerClient ledger = restored.client().build();
             assertThat(ledger.account("shop").orElseThrow().balance()).isEqualTo(BigInteger.valueOf(97L * kept));
@@ -183,8 +180,7 @@ class BucketArchiveTest {
                         .isEqualTo(i < kept);
             }
             assertThat(ledger.account("shop").orElseThrow().balance()).isEqualTo(BigInteger.valueOf(97L * paid.size()));
-            if (servesEarly)
-                restored.awaitStatus(status -> !status.get("problems").toString().contains("yet to fetch"));
+
             assertThat(restored.run("keys", "list")).doesNotContain(revoked.id());
             restored.run("verify");
         }

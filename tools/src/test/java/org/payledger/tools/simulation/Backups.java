@@ -18,7 +18,6 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Volume;
-import org.payledger.server.archive.Deferral;
 import org.payledger.server.archive.Restoration;
 import org.payledger.server.archive.RestorePoint;
 import org.payledger.server.archive.SharedFiles;
@@ -110,35 +109,20 @@ final class Backups {
      * @return an earlier time, if force requests had parted by the point's and the restored ledger says to restore that instead
      */
     OptionalLong check(Source source, History original, Consumer<String> log) {
-        OptionalLong earlier = check(source, original, log, Deferral.NONE, random);
-        long timeMicros = source.restoration.point().timeMicros();
-        // A restore that serves early does not promise to get past a damaged file.
-        if (timeMicros % 2 == 0 && earlier.isEmpty() && !cluster.bucket.wasDamaged("/files/")) {
-            Aftermath.require(
-                    check(source, original, log, RestoreSource.ALL_HISTORY, new SplittableRandom(timeMicros)).isEmpty(),
-                    "a restore that serves early is mended if one that does not is");
-        }
-        return earlier;
-    }
-
-    private OptionalLong check(Source source, History original, Consumer<String> log, Deferral deferral,
-            SplittableRandom random) {
         RestorePoint point = source.restoration.point();
         var simulation = new Simulation(random.nextLong());
         try (var diary = new Diary(simulation.scheduler(), log)) {
             diary.note("the ledger is restored as of " + point.timeMicros());
             var history = new SimulatedStore(() -> 0);
             Restoration restoration = withHistory(source, history, diary);
-
             var restored = new Cluster(simulation, cluster.plan.withoutFaults(), diary,
                     ClusterMap.empty(cluster.plan.replicas(), point.rules(), point.genesis(), point.slots()),
                     (shard, directory) -> {
                         restoration.fetch(source.store, shard, ClusterMap.FORMAT, Files.createDirectories(directory),
                                 random,
-                                new Restoration.Listener(_ -> {}, diary::note), deferral);
+                                new Restoration.Listener(_ -> {}, diary::note));
                         return directory;
                     });
-            var remote = new RestoreSource(restored, source.store);
             restored.bucket.store.objects.putAll(history.objects);
             for (int id : restored.ids()) {
                 restored.machine(id).shiftClock(Duration.ofNanos(cluster.scheduler.nowNanos()));
@@ -168,9 +152,6 @@ final class Backups {
                     .micros(Machine.START.plusNanos(cluster.scheduler.nowNanos()));
             new Aftermath(restored, traffic.callers, cluster.stops.mayHaveHiddenAHoldsAge() || clocksWentBack)
                     .check(feed);
-            remote.withholdsFiles = false;
-            Aftermath.require(restored.await(() -> !RestoreSource.isNeededBy(restored), Duration.ofMinutes(20)),
-                    "a restored cluster fetches all its history");
             return OptionalLong.empty();
         }
     }

@@ -18,7 +18,6 @@ import org.payledger.consensus.log.DiskFreshnessMarker;
 import org.payledger.consensus.log.Log;
 import org.payledger.simulator.Machine;
 import org.payledger.storage.lsm.CheckpointFiles;
-import org.payledger.storage.lsm.run.Stub;
 
 /**
  * Looks at what a replica's disk would hold if the power failed now. A real failure seldom falls between an answer and a
@@ -111,8 +110,7 @@ final class Durability {
         Path store = machine.disk().afterPowerLoss(NodeProcess.directoryOn(machine.disk()).store(shard));
         if (!Files.exists(store.resolve("manifest"))) return;
         for (String name : new CheckpointFiles(store.resolve("manifest")).names()) {
-            if (!Files.exists(store.resolve(name)) && !Stub.replaces(store.resolve(name)))
-                throw new IOException(store + " lacks " + name);
+            if (!Files.exists(store.resolve(name))) throw new IOException(store + " lacks " + name);
         }
     }
 }

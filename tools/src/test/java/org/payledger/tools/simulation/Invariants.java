@@ -53,8 +53,6 @@ final class Invariants {
     boolean hasWrongRows;
     /** Set by a test that gives a sound replica a finding, which costs it its proof. */
     boolean hasFalseFindings;
-    /** Set by a test that cuts the nodes off from history that they have yet to fetch. No whole state can be read meanwhile. */
-    BooleanSupplier isHistoryOutOfReach = () -> false;
 
     private final Cluster cluster;
     private final Diary diary;
@@ -262,7 +260,7 @@ final class Invariants {
         } catch (DamagedStore damage) {
             if (!mayBeRotten(node.id)) throw damage;
         } catch (UncheckedIOException failure) {
-            if (!excusesOf(node.id).contains(Excuse.DISK_ERRORS) && !isHistoryOutOfReach.getAsBoolean()) throw failure;
+            if (!excusesOf(node.id).contains(Excuse.DISK_ERRORS)) throw failure;
         } catch (CancellationException _) {
             // The store was closed meanwhile.
         }

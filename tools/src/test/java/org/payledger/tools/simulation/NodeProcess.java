@@ -22,7 +22,6 @@ import org.payledger.ledger.gateway.legacy.FailedCharges;
 import org.payledger.runtime.Loop;
 import org.payledger.runtime.Loops;
 import org.payledger.server.archive.ArchiveStatus;
-import org.payledger.server.archive.RemoteObjects;
 import org.payledger.server.audit.SimulatedAudit;
 import org.payledger.server.audit.findings.AuditStatus;
 import org.payledger.server.backup.Cuts;
@@ -100,8 +99,7 @@ final class NodeProcess {
                 _ -> plan.logRoomBytes(), plan.thrifty(),
                 Long.toString(machine.bootId()), loops.first().nanoTime());
         var environment = new Node.Environment(loops, process.network(), directory, maps, chart, consensus,
-                Storage.create(plan.storeMemoryBytes(), plan.indexMemoryBytes(), random,
-                        new RemoteObjects(archiving.stores())),
+                Storage.create(plan.storeMemoryBytes(), plan.indexMemoryBytes(), random),
                 plan.rebuildAfter(),
                 new CompositeMeterRegistry(),
                 () -> 0, () -> machine.turnDelay().toNanos(), new HindranceMeter.Core(() -> 0, process::starvedNanos),

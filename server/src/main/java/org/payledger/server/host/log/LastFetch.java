@@ -1,27 +1,20 @@
 package org.payledger.server.host.log;
 
 import java.nio.ByteBuffer;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.payledger.ledger.store.StoreReader;
-import org.payledger.runtime.Loop;
-import org.payledger.storage.NotFetched;
 
 /** Has a worker read what a committed entry still lacks, just before the entry is applied. It belongs to the replica's loop. */
 public final class LastFetch {
     /** A store whose layers change during every fetch must still get on. */
     private static final int MAX_FETCHES = 4;
-    private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private final ShardState state;
-    private final Loop loop;
     private long index;
     private long layerChanges;
     private int fetches;
 
-    public LastFetch(ShardState state, Loop loop) {
-        this.loop = loop;
+    public LastFetch(ShardState state) {
         this.state = state;
     }
 
@@ -32,8 +25,7 @@ public final class LastFetch {
 
     /**
      * Whether an entry may be applied now. If not, {@code wake} runs when it is time to ask again. A fetch is repeated if the
-     * store's layers have changed meanwhile, since the loop would then read what the worker did not. It is repeated without end
-     * while a remote file cannot be read.
+     * store's layers have changed meanwhile, since the loop would then read what the worker did not.
      */
     public boolean isDone(long entryIndex, ByteBuffer entry, Runnable wake) {
         ShardState.Open open = state.get();
@@ -46,21 +38,7 @@ public final class LastFetch {
         index = entryIndex;
         layerChanges = now;
         fetches++;
-        var isRemoteDown = new AtomicBoolean();
-        state.fetch(view -> {
-            try {
-                missing.accept(view);
-            } catch (NotFetched _) {
-                isRemoteDown.set(true);
-            }
-        }, () -> {
-            if (isRemoteDown.get()) {
-                forget();
-                loop.schedule(PAUSE_NANOS, wake);
-            } else {
-                wake.run();
-            }
-        });
+        state.fetch(missing, wake);
         return false;
     }
 }

@@ -13,7 +13,6 @@ import org.payledger.consensus.Replica;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.server.host.log.Caller.Refusal;
-import org.payledger.storage.NotFetched;
 import org.payledger.storage.ViewTakenBack;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -175,8 +174,8 @@ public final class ReadAhead {
         for (int i = 0; i < frames.size(); i++) {
             RuntimeException thrown = fatal.isEmpty() ? null : fatal.get(i);
             if (!damaged && thrown != null) {
-                if (!(thrown instanceof NotFetched))
-                    LOG.error("A frame of commands failed in its rehearsal, so it is not logged", thrown);
+
+                LOG.error("A frame of commands failed in its rehearsal, so it is not logged", thrown);
                 callers.get(i).refuse(Refusal.OVERLOADED);
             } else {
                 sound.add(frames.get(i));

@@ -16,7 +16,6 @@ import org.payledger.ledger.shard.keys.Resends;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.runtime.Loop;
 import org.payledger.server.host.log.Caller.Refusal;
-import org.payledger.storage.NotFetched;
 import org.payledger.storage.ViewTakenBack;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -153,7 +152,7 @@ public final class Rehearsals {
 
     /** A rehearsal that did not end, for whatever reason, has cleared nothing. */
     private Refusal refusalFor(RuntimeException failure) {
-        if (failure instanceof ViewTakenBack || failure instanceof NotFetched) return Refusal.OVERLOADED;
+        if (failure instanceof ViewTakenBack) return Refusal.OVERLOADED;
         if (failure instanceof WrongRows.Met || replica.reportFault(failure)) return Refusal.NOT_LEADER;
         LOG.error("A frame failed in its rehearsal, so it is refused", failure);
         return Refusal.OVERLOADED;

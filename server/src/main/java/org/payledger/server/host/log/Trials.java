@@ -9,7 +9,6 @@ import org.payledger.consensus.Replica;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.runtime.Loop;
 import org.payledger.server.host.log.Caller.Refusal;
-import org.payledger.storage.NotFetched;
 import org.payledger.storage.StoreView;
 import org.payledger.storage.ViewTakenBack;
 
@@ -114,7 +113,7 @@ public final class Trials {
         Trial trial = result.trial;
         RuntimeException failure = result.failure;
         waitingBytes.addAndGet(-trial.frame.size());
-        if (failure instanceof ViewTakenBack || failure instanceof NotFetched) trial.caller.refuse(Refusal.OVERLOADED);
+        if (failure instanceof ViewTakenBack) trial.caller.refuse(Refusal.OVERLOADED);
         else if (failure != null && replica.reportFault(failure))
             trial.caller.refuse(Refusal.NOT_LEADER);
         else

@@ -25,7 +25,6 @@ import org.payledger.server.host.log.ShardState;
 import org.payledger.server.host.verification.Opinion;
 import org.payledger.server.host.verification.Poll.Verdict;
 import org.payledger.server.host.verification.ReplyVerifier;
-import org.payledger.storage.NotFetched;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -370,8 +369,7 @@ public final class Reads {
             @SuppressWarnings("ReferenceEquality")
             public void failed(Throwable failure) {
                 boolean anotherMayAnswer = (open != null && open != state.ifOpen()) || replica.reportFault(failure);
-                if (!anotherMayAnswer && !(failure instanceof NotFetched))
-                    LOG.error("A read of shard {} failed", shard, failure);
+                if (!anotherMayAnswer) LOG.error("A read of shard {} failed", shard, failure);
                 refuse(anotherMayAnswer ? Refusal.NOT_LEADER : Refusal.OVERLOADED);
             }
 

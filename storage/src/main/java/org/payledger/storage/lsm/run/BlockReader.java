@@ -7,7 +7,6 @@ import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import org.jspecify.annotations.Nullable;
 import org.payledger.storage.lsm.bytes.Bytes;
 
 /** Reads, checks and decompresses a run's blocks. It keeps the last one, and reads ahead when they come in order. */
@@ -31,8 +30,6 @@ public final class BlockReader {
     private int loaded = -1;
     private int firstBuffered;
     private int endBuffered;
-    /** Set if the buffer may have been filled from a remote run. */
-    private @Nullable Stub stub;
 
     public BlockReader(Run run, BlockCache.Access cache) {
         this.cache = cache;
@@ -75,11 +72,7 @@ public final class BlockReader {
         start = (int) (run.index.start(block) - run.index.start(firstBuffered));
         end = (int) (run.index.start(block + 1) - run.index.start(firstBuffered)) - Integer.BYTES;
         if (Bytes.getInt(buffer, end) != run.info.blockChecksum(block, buffer, start, end - start)) {
-            String problem = "block " + block + " fails its checksum";
-            if (stub == null) throw run.file.damaged(problem);
-            firstBuffered = 0;
-            endBuffered = 0;
-            throw stub.failure("its " + problem);
+            throw run.file.damaged("block " + block + " fails its checksum");
         }
         return end - start;
     }
@@ -102,7 +95,6 @@ public final class BlockReader {
         firstBuffered = 0;
         endBuffered = 0;
         buffer = Bytes.atLeast(buffer, length);
-        stub = run.file.stub();
         run.file.read(from, ByteBuffer.wrap(buffer, 0, length));
         firstBuffered = block;
         endBuffered = after;

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.payledger.storage.RemoteFiles;
 import org.payledger.storage.lsm.bytes.Bytes;
 import org.payledger.storage.lsm.bytes.Counted;
 import org.payledger.storage.lsm.bytes.Cursor;
@@ -58,13 +57,6 @@ public final class Run extends Counted {
         return open(new RunFile(path, true, () -> {}), info, null, newPages(), _ -> {});
     }
 
-    /** The same for a run that may be remote. */
-    public static Run alone(Path path, RunInfo info, RemoteFiles remote) throws IOException {
-        var file = new RunFile(path, true, () -> {});
-        if (Stub.replaces(path)) file.useStub(Stub.open(path, info, remote, () -> {}));
-        return open(file, info, null, newPages(), _ -> {});
-    }
-
     public static PageCache newPages() {
         return new PageCache(PAGES_WHEN_ALONE);
     }
@@ -94,11 +86,6 @@ public final class Run extends Counted {
         else
             return false;
         return true;
-    }
-
-    /** See {@link Stub}. */
-    public boolean isRemote() {
-        return file.stub() != null;
     }
 
     public boolean hasFilterInMemory() {

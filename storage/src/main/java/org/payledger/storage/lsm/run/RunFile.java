@@ -11,7 +11,6 @@ import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.payledger.storage.DamagedStore;
-import org.payledger.storage.NotFetched;
 import org.payledger.storage.files.UnreadableFile;
 
 /**
@@ -24,7 +23,6 @@ public final class RunFile {
     private final Runnable whenMissing;
     private final AtomicReference<@Nullable FileChannel> idle = new AtomicReference<>();
     private @Nullable CacheComparison comparison;
-    private volatile @Nullable Stub stub;
 
     /** @param staysOpen false for the files that pile up with history, which must not each hold a descriptor */
     public RunFile(Path path, boolean staysOpen, Runnable whenMissing) {
@@ -38,41 +36,16 @@ public final class RunFile {
         comparison = medium;
     }
 
-    /** Null unless the file is a remote run. */
-    public @Nullable Stub stub() {
-        return stub;
-    }
-
-    /** @param standIn null once the file is here, and before its stub is deleted */
-    public void useStub(@Nullable Stub standIn) {
-        stub = standIn;
-    }
-
     public DamagedStore damaged(String problem) {
         return new DamagedStore(path, problem);
     }
 
     public void requireSize(long bytes) throws IOException {
-        if (stub != null) return;
         if (Files.notExists(path)) throw damaged("the file is missing");
         if (Files.size(path) != bytes) throw damaged("it has " + Files.size(path) + " bytes, not " + bytes);
     }
 
     public void read(long offset, ByteBuffer into) {
-        Stub standIn = stub;
-        try {
-            if (standIn != null) {
-                standIn.read(offset, into);
-                return;
-            }
-        } catch (DamagedStore | NotFetched e) {
-            // The file may have arrived meanwhile.
-            if (stub != null) throw e;
-        }
-        readHere(offset, into.position(0));
-    }
-
-    private void readHere(long offset, ByteBuffer into) {
         int length = into.remaining();
         try {
             FileChannel handle = idle.getAndSet(null);
