@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** The part of a replica's log that it has applied, for whoever keeps a copy outside the group. See {@link Replica} for threads. */
 public interface AppliedLog {
@@ -25,6 +26,9 @@ public interface AppliedLog {
 
     /** Where it ends. Only a task of {@link Replica#readLocal} may ask, whose state is then that as of the mark. */
     LogMark end();
+
+    /** Runs a task on the loop with the state as of {@link #end}, however far behind that is. Empty if there is no such state. */
+    <T> CompletableFuture<Optional<T>> atEnd(Function<LogMark, T> task);
 
     /**
      * Reads the entries that follow one, as far as they are on this replica's disk. The result is empty if the log no longer

@@ -4,6 +4,7 @@ import org.payledger.codec.Fixed;
 import org.payledger.consensus.core.Entry;
 import org.payledger.consensus.core.Lineage;
 import org.payledger.consensus.core.Membership;
+import org.payledger.consensus.core.Position;
 
 /**
  * A place in a group's committed log. With the state as of that place, it is all that a replica needs to go on from there.
@@ -23,6 +24,13 @@ public record LogMark(int forcedQuorums, long lineageId, long lineageFrom, long 
     public LogMark after(LogEntry entry) {
         return new LogMark(forcedQuorums, lineageId, lineageFrom, entry.term(), index + 1, entry.hash(),
                 entry.kind() == Entry.Kind.MEMBERS.ordinal() ? entry.data() : members);
+    }
+
+    /** Whether an entry's hash shows that it comes straight after this place. */
+    public boolean isFollowedBy(LogEntry entry) {
+        return new Entry(new Position(entry.term(), index + 1, entry.hash()), Entry.Kind.values()[entry.kind()],
+                entry.data())
+                .follows(new Position(term, index, hash));
     }
 
     public Arbiter.History history() {

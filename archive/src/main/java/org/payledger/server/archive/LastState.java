@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Arbiter.History;
 import org.payledger.consensus.LogMark;
 import org.payledger.ledger.model.LedgerRules;
@@ -19,6 +20,9 @@ import org.payledger.server.objects.BadObject;
 public final class LastState {
     /** The place in the log, and the ledger time, that a state is as of. */
     public record Rebuilt(LogMark mark, long timeMicros) {}
+
+    /** A replica's own state as of a place in its log. */
+    public record Export(LogMark mark, Path files) {}
 
     /** How its lineage compares with a replica's. */
     public enum Age {
@@ -138,12 +142,24 @@ public final class LastState {
                 LogMark.START.members());
     }
 
-    /** Writes the state as a replica's checkpoint, and works beside it. If a chunk cannot be read, the state is that before it. */
-    public Rebuilt rebuild(Path into, LedgerRules rules, SlotMap genesis, RandomGenerator.SplittableGenerator random,
-            Consumer<String> warn) throws IOException {
+    /** Whether the next entry after a replica's can be read here, and continues that replica's log. It blocks. */
+    public boolean goesOnFrom(LogMark own) throws IOException {
+        return extent.stretch().isInLineageOf(own)
+                && archive.entryAt(extent, own.index() + 1).filter(own::isFollowedBy).isPresent();
+    }
+
+    /**
+     * Writes the state as a replica's checkpoint, and works beside it. If a chunk cannot be read, the state is that before it.
+     *
+     * @param own a state that the log {@linkplain #goesOnFrom goes on from}, or null to start from the archive's checkpoint
+     */
+    public Rebuilt rebuild(@Nullable Export own, Path into, LedgerRules rules, SlotMap genesis,
+            RandomGenerator.SplittableGenerator random, Consumer<String> warn) throws IOException {
         var workshop = new Replay.Workshop(into.resolveSibling(into.getFileName() + ".replay"), rules, genesis, random,
                 _ -> {}, warn);
-        try (Replay replay = Replay.from(archive, extent.stretch(), extent.checkpoints().getLast(), workshop)) {
+        try (Replay replay = own == null
+                ? Replay.from(archive, extent.stretch(), extent.checkpoints().getLast(), workshop)
+                : Replay.after(archive, extent, own.mark, own.files, workshop)) {
             try {
                 while (replay.mark().index() < last.last())
                     replay.applyChunk(Long.MAX_VALUE);

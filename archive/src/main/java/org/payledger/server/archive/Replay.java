@@ -45,29 +45,23 @@ final class Replay implements AutoCloseable {
     private long nextChunk;
     private boolean differs;
 
-    private Replay(ShardArchive archive, Stretch stretch, Checkpoint.Name from, Workshop workshop) throws IOException {
+    /** @param files hold the state as of the mark, and are deleted. There are none for the empty state */
+    private Replay(ShardArchive archive, Stretch stretch, LogMark mark, long nextChunk, Path files, Workshop workshop)
+            throws IOException {
         this.archive = archive;
         this.stretch = stretch;
+        this.mark = mark;
+        this.nextChunk = nextChunk;
         work = workshop.directory();
         copied = workshop.copied();
-        Checkpoint checkpoint = archive.checkpoint(stretch, from);
-        mark = checkpoint.mark();
-        nextChunk = from.chunk();
-        Disk.deleteTree(work);
-        Path files = Files.createDirectories(work.resolve("checkpoint"));
-        String manifest = checkpoint.manifest();
-        var shared = new SharedFiles(archive.store(), archive.files());
-        if (manifest != null) shared.fetchAll(manifest, files, workshop.threads(), copied);
-        CheckedFiles.listAllIn(files);
         checked = CheckedFiles.in(files);
         store = Storage.create(MEMORY_BYTES, workshop.random().split()).open(work.resolve("store"));
         try {
-            if (manifest != null) store.restore(files);
+            if (mark.index() > 0) store.restore(files);
             Disk.deleteTree(files);
             shard = new Shard(archive.shard(), workshop.rules(), workshop.genesis(), store);
-            if (manifest != null && shard.clock() != from.timeMicros()) throw shared.damaged(manifest);
-            // An archived checkpoint does not say whether its writes were vouched for, but the log after it does.
-            unvouched.restored(shard.clock(), shard.digest(), manifest != null);
+            // An export does not say whether its writes were vouched for, but the log after it does.
+            unvouched.restored(shard.clock(), shard.digest(), mark.index() > 0);
         } catch (IOException | RuntimeException e) {
             store.close();
             throw e;
@@ -93,12 +87,12 @@ final class Replay implements AutoCloseable {
     static Replay from(ShardArchive archive, Stretch stretch, Checkpoint.Name latest, Workshop workshop)
             throws IOException {
         try {
-            return new Replay(archive, stretch, latest, workshop);
+            return at(archive, stretch, latest, workshop);
         } catch (BadObject e) {
             for (Checkpoint.Name earlier : archive.checkpoints(stretch).reversed()) {
                 if (earlier.index() >= latest.index()) continue;
                 try {
-                    var replay = new Replay(archive, stretch, earlier, workshop);
+                    var replay = at(archive, stretch, earlier, workshop);
                     workshop.warn().accept(e.getMessage() + ", so an earlier checkpoint is used");
                     return replay;
                 } catch (BadObject again) {
@@ -107,6 +101,29 @@ final class Replay implements AutoCloseable {
             }
             throw e;
         }
+    }
+
+    /** Starts from a replica's own state, as of a mark that the log goes on from. It deletes those files. */
+    static Replay after(ShardArchive archive, Extent extent, LogMark mark, Path files, Workshop workshop)
+            throws IOException {
+        Disk.deleteTree(workshop.directory());
+        return new Replay(archive, extent.stretch(), mark, archive.chunkOf(extent, mark.index() + 1).orElseThrow(),
+                files, workshop);
+    }
+
+    private static Replay at(ShardArchive archive, Stretch stretch, Checkpoint.Name name, Workshop workshop)
+            throws IOException {
+        Checkpoint checkpoint = archive.checkpoint(stretch, name);
+        Disk.deleteTree(workshop.directory());
+        Path files = Files.createDirectories(workshop.directory().resolve("checkpoint"));
+        String manifest = checkpoint.manifest();
+        var shared = new SharedFiles(archive.store(), archive.files());
+        if (manifest != null) shared.fetchAll(manifest, files, workshop.threads(), workshop.copied());
+        CheckedFiles.listAllIn(files);
+        var replay = new Replay(archive, stretch, checkpoint.mark(), name.chunk(), files, workshop);
+        if (manifest == null || replay.shard.clock() == name.timeMicros()) return replay;
+        replay.close();
+        throw shared.damaged(manifest);
     }
 
     LogMark mark() {

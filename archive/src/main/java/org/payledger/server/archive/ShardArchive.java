@@ -5,7 +5,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -164,15 +163,20 @@ public record ShardArchive(ClusterArchive cluster, int shard) {
 
     /** Empty if no sound chunk of the stretch holds it. */
     Optional<LogEntry> entryAt(Extent extent, long index) throws IOException {
-        long from = extent.checkpoints().stream().mapToLong(Checkpoint.Name::chunk).filter(chunk -> chunk <= index)
-                .max().orElse(1);
-        NavigableSet<Long> firsts = log(extent.stretch()).list(from, index + 1).navigableKeySet();
-        if (firsts.isEmpty()) return Optional.empty();
+        Long first = chunkOf(extent, index).orElse(null);
+        if (first == null) return Optional.empty();
         try {
-            return entries(extent.stretch(), firsts.getLast()).stream().skip(index - firsts.getLast()).findFirst();
+            return entries(extent.stretch(), first).stream().skip(index - first).findFirst();
         } catch (BadObject _) {
             return Optional.empty();
         }
+    }
+
+    /** The first index of the stretch's last chunk that begins no later than an entry. */
+    Optional<Long> chunkOf(Extent extent, long index) throws IOException {
+        long from = extent.checkpoints().stream().mapToLong(Checkpoint.Name::chunk).filter(chunk -> chunk <= index)
+                .max().orElse(1);
+        return log(extent.stretch()).list(from, index + 1).keySet().stream().max(Long::compare);
     }
 
     String files() {

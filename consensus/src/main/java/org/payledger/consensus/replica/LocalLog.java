@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.AppliedLog;
@@ -60,6 +61,12 @@ final class LocalLog implements AppliedLog {
     @Override
     public LogMark end() {
         return Objects.requireNonNull(runs.get()).reader.end();
+    }
+
+    @Override
+    public <T> CompletableFuture<Optional<T>> atEnd(Function<LogMark, T> task) {
+        return CompletableFuture.supplyAsync(() -> Optional.ofNullable(runs.get()).filter(run -> !run.isStalled())
+                .map(run -> task.apply(run.reader.end())), loop);
     }
 
     @Override

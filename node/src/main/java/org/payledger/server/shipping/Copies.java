@@ -11,7 +11,8 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.runtime.Loop;
 import org.payledger.server.api.Times;
@@ -73,7 +74,7 @@ final class Copies {
         loop.offload(Loop.Workers.URGENT, request::take).thenCompose(asked -> {
             maps.learn(asked.map());
             return opened(shard, POLLS).thenCompose(host -> check
-                    .insist(() -> bringUp(host, asked.terms(), state -> fetch(host, state, request, work, news),
+                    .insist(() -> bringUp(host, asked.terms(), new Fetch(host, request, work, news),
                             news)));
         }).exceptionally(failure -> {
             ArchiveSettings settings = maps.current().archive();
@@ -98,7 +99,7 @@ final class Copies {
     }
 
     private CompletableFuture<Stage> bringUp(ShardHost host, ArchiveTerms terms,
-            Function<LastState, CompletableFuture<Void>> fetch, List<String> news) {
+            Fetch fetch, List<String> news) {
         String location = terms.toRead();
         if (location == null || host.replica().status().leader() != ReplicaStatus.NO_LEADER)
             return completedFuture(Stage.DONE);
@@ -112,7 +113,7 @@ final class Copies {
     }
 
     private CompletableFuture<Stage> bringUpTo(ArchiveCheck.Present present, ShardHost host, ArchiveTerms terms,
-            Function<LastState, CompletableFuture<Void>> fetch, List<String> news) {
+            Fetch fetch, List<String> news) {
         return check.silence().await(present.archive(), host.number()).thenCompose(silent -> silent
                 ? takeFromFormer(present, host, terms, fetch, news)
                         .thenCompose(_ -> takeFrom(present.archive(), host, terms, fetch))
@@ -130,7 +131,7 @@ final class Copies {
 
     /** Until a new archive can rebuild the shard, the one before it has the latest state. */
     private CompletableFuture<Void> takeFromFormer(ArchiveCheck.Present present, ShardHost host, ArchiveTerms terms,
-            Function<LastState, CompletableFuture<Void>> fetch, List<String> news) {
+            Fetch fetch, List<String> news) {
         String former = present.former();
         if (former == null || maps.current().isNew(host.number())) return Chore.DONE;
         ShardArchive shard = present.archive().shard(host.number());
@@ -146,36 +147,76 @@ final class Copies {
 
     /** The present archive is read next, and decides whether the replica has enough. */
     private CompletableFuture<Void> takeIfAble(String location, ShardHost host, ArchiveTerms terms,
-            Function<LastState, CompletableFuture<Void>> fetch, List<String> news) {
+            Fetch fetch, List<String> news) {
         return check.insist(() -> takeFrom(check.at(location), host, terms, fetch)).exceptionally(failure -> {
             news.add("Nothing could be fetched from " + location + ": " + Destination.reasonOf(failure) + ".");
             return null;
         });
     }
 
-    private CompletableFuture<Void> takeFrom(ClusterArchive archive, ShardHost host, ArchiveTerms terms,
-            Function<LastState, CompletableFuture<Void>> fetch) {
-        return check.endOf(archive, host.number()).thenCompose(end -> end.flatMap(LastState::withCheckpoint)
-                .map(state -> check.needOf(host, state, terms)
-                        .thenCompose(need -> need == ArchiveCheck.Need.FETCH ? fetch.apply(state) : Chore.DONE))
-                .orElse(Chore.DONE));
+    /** A replica that no checkpoint brings to the log's end applies the log to its own state. */
+    private CompletableFuture<Void> takeFrom(ClusterArchive archive, ShardHost host, ArchiveTerms terms, Fetch fetch) {
+        return check.endOf(archive, host.number()).thenCompose(found -> found.map(end -> end.withCheckpoint()
+                .map(state -> ifLacking(state, host, terms, () -> fetch.from(state, null)))
+                .orElse(completedFuture(false))
+                .handle((_, failure) -> ifLacking(end, host, terms, () -> fetch.fromOwnState(end))
+                        .thenCompose(took -> took || failure == null
+                                ? Chore.DONE
+                                : CompletableFuture.<Void>failedFuture(failure)))
+                .thenCompose(rest -> rest)).orElse(Chore.DONE));
     }
 
-    private CompletableFuture<Void> fetch(ShardHost host, LastState state, CopyRequest request, Path work,
-            List<String> news) {
-        ClusterMap map = maps.current();
-        var random = new SplittableRandom(loop.random().nextLong());
-        Path checkpoint = work.resolve("state");
-        return loop.offload(Loop.Workers.URGENT, () -> {
-            request.answer(new CopyRequest.Answer(CopyRequest.Stage.FETCHING, List.of()));
-            Disk.deleteTree(work);
-            return state.rebuild(checkpoint, map.rules(), map.genesis(), random, warning -> news.add(warning + "."));
-        }).thenCompose(
-                rebuilt -> host.replica().appliedLog().adopt(rebuilt.mark(), checkpoint).thenAcceptAsync(adopted -> {
-                    if (adopted) {
-                        news.add("The replica of shard " + host.number() + " now has what the archive holds, up to "
-                                + Times.format(rebuilt.timeMicros()) + ".");
-                    }
-                }, loop));
+    private CompletableFuture<Boolean> ifLacking(LastState state, ShardHost host, ArchiveTerms terms,
+            Supplier<CompletableFuture<Boolean>> take) {
+        return check.needOf(host, state, terms)
+                .thenCompose(need -> need == ArchiveCheck.Need.FETCH ? take.get() : completedFuture(false));
+    }
+
+    /** Builds states for one request. Each method says whether the replica has taken the result. */
+    private final class Fetch {
+        private final ShardHost host;
+        private final CopyRequest request;
+        private final Path work;
+        private final List<String> news;
+
+        Fetch(ShardHost host, CopyRequest request, Path work, List<String> news) {
+            this.host = host;
+            this.request = request;
+            this.work = work;
+            this.news = news;
+        }
+
+        CompletableFuture<Boolean> fromOwnState(LastState state) {
+            Path files = work.resolve("own");
+            return loop.offload(Loop.Workers.URGENT, () -> {
+                Disk.deleteTree(files);
+                return true;
+            }).thenCompose(_ -> host.export(files))
+                    .thenComposeAsync(own -> own
+                            .map(mark -> loop.offload(Loop.Workers.URGENT, () -> state.goesOnFrom(mark))
+                                    .thenCompose(goesOn -> goesOn
+                                            ? from(state, new LastState.Export(mark, files))
+                                            : completedFuture(false)))
+                            .orElse(completedFuture(false)), loop);
+        }
+
+        CompletableFuture<Boolean> from(LastState state, LastState.@Nullable Export own) {
+            ClusterMap map = maps.current();
+            var random = new SplittableRandom(loop.random().nextLong());
+            Path checkpoint = work.resolve("state");
+            return loop.offload(Loop.Workers.URGENT, () -> {
+                request.answer(new CopyRequest.Answer(CopyRequest.Stage.FETCHING, List.of()));
+                Disk.deleteTree(checkpoint);
+                return state.rebuild(own, checkpoint, map.rules(), map.genesis(), random,
+                        warning -> news.add(warning + "."));
+            }).thenCompose(
+                    rebuilt -> host.replica().appliedLog().adopt(rebuilt.mark(), checkpoint).thenApplyAsync(adopted -> {
+                        if (adopted) {
+                            news.add("The replica of shard " + host.number() + " now has what the archive holds, up to "
+                                    + Times.format(rebuilt.timeMicros()) + ".");
+                        }
+                        return adopted;
+                    }, loop));
+        }
     }
 }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
@@ -44,6 +45,20 @@ final class ForcedArchiveTest {
     void theNodeDeclinesAForceRequestUntilItsReplicaHasFetchedTheArchive() throws IOException {
         payAndLoseTheOthers();
         assertDeclined("the replica lacks some of that");
+        assertForcedWith(2);
+    }
+
+    /** A restored or imported cluster has no checkpoint in its archive until the first upload ends. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aReplicaAppliesTheLogToItsOwnStateIfNoCheckpointCanBeRead(boolean areMissing) throws IOException {
+        payAndLoseTheOthers();
+        for (String name : archive.store.namesWith("/checkpoints/")) {
+            archive.bucket.damaged.add(name);
+            if (areMissing) archive.store.objects.remove(name);
+            else
+                archive.store.flipBit(name, new SplittableRandom(1));
+        }
         assertForcedWith(2);
     }
 
