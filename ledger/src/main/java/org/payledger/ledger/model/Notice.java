@@ -28,6 +28,16 @@ public sealed interface Notice {
         };
     }
 
+    /** Null if it is about a charge as a whole. */
+    static @Nullable Fact factOf(Notice notice) {
+        return switch (notice) {
+            case Plain plain -> plain.fact;
+            case Refund refund -> refund.fact;
+            case Dispute dispute -> dispute.fact;
+            case Processing _,Captured _,Failed _ -> null;
+        };
+    }
+
     static Charge.@Nullable Move moveOf(Notice notice) {
         Charge charge = chargeOf(notice);
         return charge == null ? null : charge.move();

@@ -1,9 +1,13 @@
 package org.payledger.ledger.model;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Exact;
 
@@ -157,7 +161,9 @@ public record PaymentTerms(@Nullable String processor, @Nullable String customer
 
     /** The entries that take the payment from some totals to others. */
     public List<Leg> change(PaymentTotals from, PaymentTotals to) {
-        boolean same = !keepsFee() && returned(from) == returned(to) && from.deductions().equals(to.deductions());
+        boolean same = keepsFee()
+                ? from.equals(to)
+                : returned(from) == returned(to) && from.deductions().equals(to.deductions());
         return same ? List.of() : Leg.difference(legs(shares(to)), legs(shares(from)));
     }
 
@@ -180,6 +186,23 @@ public record PaymentTerms(@Nullable String processor, @Nullable String customer
         List<Long> shares = shares(totals).merchants;
         return IntStream.range(0, splits.size()).filter(i -> shares.get(i) < 0)
                 .mapToObj(i -> new Leg(splits.get(i).merchant(), currency, -shares.get(i))).toList();
+    }
+
+    /** How far a payment's first notices could take each merchant's share below zero, in any order. */
+    public List<Leg> mostBelowZero(List<Notice> notices) {
+        List<Fact> facts = notices.stream().flatMap(notice -> Stream.ofNullable(Notice.factOf(notice))).toList();
+        long taken = facts.stream()
+                .collect(Collectors.toMap(fact -> List.of(fact.type().isRefund(), fact.id()), Fact::amount, Math::max))
+                .values().stream().reduce(0L, (sum, one) -> Math.min(amount(), sum + one));
+        Stream<Long> uncaptured = notices.stream().flatMap(notice -> Stream.ofNullable(Notice.chargeOf(notice)))
+                .filter(charge -> charge.captured() > 0).map(charge -> Math.max(0, amount() - charge.captured()));
+        Map<String, Long> most = new LinkedHashMap<>();
+        // A share only falls as more is taken, but either way as less is captured.
+        Stream.concat(Stream.of(0L), uncaptured).distinct()
+                .map(rest -> new PaymentTotals(Facts.Status.SUCCEEDED, rest, Deductions.of(taken, 0, 0)))
+                .flatMap(totals -> belowZero(totals).stream())
+                .forEach(leg -> most.merge(leg.account(), leg.amount(), Math::max));
+        return most.entrySet().stream().map(low -> new Leg(low.getKey(), currency, low.getValue())).toList();
     }
 
     /** A sum of refunds or disputes, up to the payment's amount. */

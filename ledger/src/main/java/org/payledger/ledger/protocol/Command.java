@@ -1,6 +1,7 @@
 package org.payledger.ledger.protocol;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Exact;
 import org.payledger.codec.Since;
@@ -71,14 +72,34 @@ public sealed interface Command {
     @Tag(100)
     record Deliver(TransactionId payment, Notice notice, List<Evidence> evidence) implements Command {}
 
+    /** Applies all of some notices, or none. The reply is the worst that any of them got. */
+    @Tag(233)
+    @Since(9)
+    record DeliverAll(TransactionId payment, List<Notice> notices, List<Evidence> evidence) implements Command {}
+
     /**
      * First to the key's shard, with reservation time 0, then to the shard that its reservation names.
      *
      * @param listed the time before which the processor's list of events puts the notice, or 0
+     * @param more further notices, which go with it as in {@link DeliverAll}
      */
     @Tag(101)
-    record DeliverByKey(String key, long reservationTime, Notice notice, long listed,
-            List<Evidence> evidence) implements Command {}
+    record DeliverByKey(String key, long reservationTime, Notice notice, long listed, List<Evidence> evidence,
+            @Since(9) @Nullable List<Notice> more) implements Command {
+        public DeliverByKey(String key, long reservationTime, Notice notice, long listed, List<Evidence> evidence) {
+            this(key, reservationTime, notice, listed, evidence, null);
+        }
+
+        public static DeliverByKey of(String key, long reservationTime, List<Notice> notices, long listed,
+                List<Evidence> evidence) {
+            return new DeliverByKey(key, reservationTime, notices.getFirst(), listed, evidence,
+                    notices.size() == 1 ? null : notices.subList(1, notices.size()));
+        }
+
+        public List<Notice> notices() {
+            return more == null ? List.of(notice) : Stream.concat(Stream.of(notice), more.stream()).toList();
+        }
+    }
 
     /** Asks a key's shard whether a notice may name its payment by that key. The reply is Absent if a use of it has ended. */
     @Tag(213)

@@ -111,6 +111,8 @@ final class Commands {
             case Command.Redirect redirect -> state.keyed.redirect(redirect);
             case Command.Deliver(TransactionId payment, Notice notice, List<Evidence> evidence) ->
                 admit(evidence) ? state.payments.notify(payment, notice, evidence) : state.fences.refusal();
+            case Command.DeliverAll(TransactionId payment, List<Notice> notices, List<Evidence> evidence) ->
+                admit(evidence) ? state.payments.groups.notify(payment, notices, evidence) : state.fences.refusal();
             case Command.DeliverByKey deliver ->
                 admit(deliver.evidence()) ? state.keyedNotices.deliver(deliver) : state.fences.refusal();
             case Command.CheckKey check ->

@@ -128,7 +128,7 @@ final class Components {
         early = new EarlyNotices(rules, header, ownedSlots, journal, keys, new ParkedNotices(store, header, oldParked),
                 oldParked, payments, cases, lost, reuse);
         operations = new Operations(header, book, journal, postings, holds, payments, ownedSlots, lost, resending,
-                early::hasRefundOrDispute);
+                early);
         moveLog = new MoveLog(store, header, ownedSlots);
         PassedReservations passed = new PassedReservations(store, rules, header, uses);
         moves = new Moves(store, header, ownedSlots, book, postings, keys, uses, early, lost, moveLog, passed);

@@ -92,6 +92,15 @@ final class PaymentFlagsTest extends TermsScript {
         assertThat(figures(shop)).containsExactly(Math.max(0, funds - 100), 0L, Math.max(0, 100 - funds), funds - 100);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 200, 0", "2, 200, 0", "0, 930, 30", "2, 930, 30"})
+    void itBorrowsNoMoreThanWhatHasWaitedTakes(int shard, long refund, long owed) {
+        String key = newKeyOn(shard);
+        world.await(gateway.notifyByKey(key, new Fact(Fact.Type.REFUND_SUCCEEDED, "re", refund)));
+        value(submit(key, sale(null, KEEP_FEE)));
+        assertThat(figures(shop)).containsExactly(900 - refund + owed, 0L, owed, 900 - refund);
+    }
+
     @Test
     void aCaptureFetchesOrBorrowsItsFeeForWhatHasWaitedOnItsHold() {
         confirmedOn(1, 30);

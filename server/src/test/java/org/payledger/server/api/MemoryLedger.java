@@ -11,9 +11,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Encoder;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.calls.ShardPort;
@@ -47,6 +49,8 @@ public class MemoryLedger {
     private final List<Integer> nodesWithRoot = new CopyOnWriteArrayList<>();
     private final List<String> keysLeft = new CopyOnWriteArrayList<>();
     private final AtomicLong framesLeft = new AtomicLong(Long.MAX_VALUE);
+    private final AtomicBoolean inStep = new AtomicBoolean();
+    private volatile @Nullable Runnable beforeWrites;
     private volatile SlotMap known;
     private volatile int firstShards;
     private final Map<Integer, Integer> forcedQuorums = new ConcurrentHashMap<>();
@@ -223,7 +227,14 @@ public class MemoryLedger {
 
     /** What a frame waits for on its way to a shard. */
     CompletableFuture<?> before(ShardPort.Access access) {
-        return CompletableFuture.completedFuture(access);
+        Runnable step = access == ShardPort.Access.READ ? null : beforeWrites;
+        if (step == null || inStep.getAndSet(true)) return CompletableFuture.completedFuture(access);
+        return CompletableFuture.runAsync(step, Thread::startVirtualThread).whenComplete((_, _) -> inStep.set(false));
+    }
+
+    /** Has each frame that writes wait for a step, except the frames that come while that runs. Null ends this. */
+    public void beforeEachWrite(@Nullable Runnable step) {
+        beforeWrites = step;
     }
 
     private byte[] deliver(int number, ShardPort.Access access, byte[] frame) {

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.Ids;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Release;
 import org.payledger.ledger.model.tracking.PaymentView;
@@ -85,6 +86,8 @@ final class ChargeFile {
     boolean confirmed;
     /** The refunds that this reading has found to be recorded for one seller among several. They are not stored. */
     Set<String> ofSellers = Set.of();
+    /** What this reading has found in place of a label, if it has looked. It is not stored. */
+    KnownCharges.@Nullable Candidates candidates;
     boolean vouched;
     boolean fetched;
     ChargeState state;
@@ -94,7 +97,7 @@ final class ChargeFile {
     List<String> settled;
     /** The refunds and disputes whose exceptions an operator closed before a notification named the charge. They may have been booked by hand. */
     List<String> closed;
-    /** The unpaid key that it took from a notification, unless a label has come since. */
+    /** The unpaid key or open hold that it took from a notification, unless a label has come since. */
     @Nullable
     PaymentName guess;
     Moves moves;
@@ -299,15 +302,19 @@ final class ChargeFile {
 
     /** Whether a notification may yet say which payment it belongs to. */
     boolean lacksPayment() {
-        return name == null || (payment.isEmpty() && name.equals(guess));
+        return name == null || (name.equals(guess) && (payment.isEmpty() || payment.startsWith(Ids.HOLD)));
     }
 
-    /** Whether a refund or a dispute waits for that, or is on its way to the ledger. */
-    boolean awaitsPayment() {
-        if (name != null && lacksPayment()) return !entries.isEmpty();
-        List<Adjustment> owed = owed();
-        return !owed.isEmpty()
-                && (name == null || owed.stream().map(adjustments()::of).anyMatch(Verdict.COUNTS::equals));
+    /** Whether it knows of money that has moved or of a failure, and no payment is known to have that. */
+    boolean hasUndelivered() {
+        if (!payment.isEmpty() && !lacksPayment()) return !owed().isEmpty();
+        return state.holdsMoney() || state.failed() || !isUntouched();
+    }
+
+    /** Of the events that have told of its refunds and disputes, or else of the charge. */
+    long latestTime() {
+        return Stream.concat(all().stream().map(Adjustment::time), notes.totals().stream().map(RefundNotes.Total::time))
+                .reduce(state.created(), Math::max);
     }
 
     /** How the ledger lists it, if it has waited for too long under a key. */

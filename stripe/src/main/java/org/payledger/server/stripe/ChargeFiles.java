@@ -1,6 +1,7 @@
 package org.payledger.server.stripe;
 
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -92,7 +93,12 @@ final class ChargeFiles {
     }
 
     Leads leads(BackgroundGateway ledger, String charge) {
-        return new Leads(new IndexRow(ledger, Leads.ACCOUNT, charge));
+        return new Leads(ledger, new IndexRow(ledger, Leads.ACCOUNT, charge));
+    }
+
+    /** The names that notifications have given a charge. */
+    List<PaymentName> leadsOf(BackgroundGateway ledger, String charge) {
+        return ledger.gateway().clusterVersion() < Gateway.VERSION_8 ? List.of() : leads(ledger, charge).names();
     }
 
     private int shards(BackgroundGateway ledger) {

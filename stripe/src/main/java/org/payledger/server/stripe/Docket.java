@@ -37,6 +37,7 @@ record Docket(BackgroundGateway ledger, ChargeFiles files, boolean ignoreUnnamed
      * notes the ones that an operator had closed first.
      */
     void takeWaiting(ChargeFile file) {
+        if (!file.payment.isEmpty()) return;
         Stream<String> closed = file.all().stream().filter(one -> wasClosed(file, one)).map(Adjustment::id);
         file.closed = Stream.concat(file.closed.stream(), closed).distinct().limit(ChargeFile.MAX_ENTRIES).toList();
     }

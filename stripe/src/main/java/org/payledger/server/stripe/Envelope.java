@@ -30,6 +30,8 @@ record Envelope(String name, String type, String account, String context, boolea
         String request, JsonNode before) {
     static final String REFUNDED = "charge.refunded";
 
+    /** The name of an event is in quotes, so none has this one. */
+    private static final String NOTIFICATION = "notification";
     private static final Pattern ACCOUNT = Pattern.compile("\\w{0,255}");
     private static final Pattern THIN = Pattern.compile("^v1\\.");
     private static final long LATEST_SECOND = 1L << 40;
@@ -49,8 +51,8 @@ record Envelope(String name, String type, String account, String context, boolea
     }
 
     /** For following a charge's file when Stripe has sent nothing. */
-    static Envelope ofNoEvent(String account, long time) {
-        return new Envelope("notification", "", account, "", true, time, "", MissingNode.getInstance());
+    static Envelope ofNotification(String account, long time) {
+        return new Envelope(NOTIFICATION, "", account, "", true, time, "", MissingNode.getInstance());
     }
 
     /** Without the prefix of a thin event. */
@@ -84,6 +86,10 @@ record Envelope(String name, String type, String account, String context, boolea
 
     Envelope ofOwnAccount() {
         return new Envelope(name, type, "", context, live, time, request, before);
+    }
+
+    boolean isNotification() {
+        return name.equals(NOTIFICATION);
     }
 
     boolean editsLabels() {

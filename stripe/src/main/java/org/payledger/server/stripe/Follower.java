@@ -8,15 +8,18 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.gateway.accounts.PrerequisiteFetcher;
 import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.gateway.notices.ChargeStore.Saving;
 import org.payledger.ledger.gateway.notices.Delivery;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Notice;
+import org.payledger.ledger.model.TransactionId;
 import org.payledger.server.api.Notification;
 import org.payledger.server.routing.BackgroundGateway;
 import org.payledger.server.stripe.Adjustment.Nature;
+import org.payledger.server.stripe.KnownCharges.Candidates;
 import org.payledger.server.stripe.RefundNotes.Turn;
 import org.payledger.server.stripe.StripeEvents.Result;
 import tools.jackson.databind.JsonNode;
@@ -50,7 +53,7 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
             if (sighting.name() != null) file.guess = null;
             if (sighting.endsIntentThatLeft(file, new Naming(ledger, file)::meansNone))
                 return follow(sighting.withoutCharge());
-            agrees &= new Naming(ledger, file).heedCancellation(sighting);
+            agrees &= new Naming(ledger, file).heedCancellation(sighting, event);
             file.vouched |= connected.isListed(file.account) || !file.account.equals(event.account());
             Naming naming = new Naming(ledger, file);
             file.add(sighting);
@@ -96,12 +99,20 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
         throw Docket.contended();
     }
 
-    /** Call it once the file is saved. A notification that has come since the search may have found nothing waiting. */
+    /** Call it once the file is saved. A notification that has come since the search may have read the file too early. */
     private boolean hasMissedItsNotification(ChargeFile file) {
-        if (!file.lacksPayment() || file.id.isEmpty() || !file.awaitsPayment() || !hasVersion8()) return false;
-        return (!file.account.isEmpty() && !files.leads(ledger, file.id).addAccount(file.account))
-                || new KnownCharges(ledger).nameOf(file, files).filter(name -> file.name == null || !name.byKey())
-                        .isPresent();
+        Candidates seen = file.candidates;
+        if (seen == null || !file.lacksPayment() || !hasVersion8()) return false;
+        Leads leads = files.leads(ledger, file.id);
+        if ((!file.account.isEmpty() && !leads.addAccount(file.account)) || !leads.names().equals(seen.leads()))
+            return true;
+        // A node of release 0.8.0 leaves no lead if nothing waits.
+        return !hasVersion9() && !file.isUntouched()
+                && !new KnownCharges(ledger).candidates(file, files).equals(seen);
+    }
+
+    private boolean hasVersion9() {
+        return ledger.gateway().clusterVersion() >= Gateway.VERSION_9;
     }
 
     private boolean hasVersion8() {
@@ -142,7 +153,9 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
         boolean foreign = ignoreUnnamed && !file.state.currency().isEmpty();
         boolean adjusts = !sighting.adjustments().isEmpty() || sighting.state().refunded() > 0;
         // No event tells of a label that is added to the intent, so each one that matters looks again.
-        boolean lacksName = file.name == null && (adjusts || (moved && !foreign));
+        boolean lacksName = file.name == null && (event.isNotification()
+                ? !file.state.hasOutcome() && !file.owed().isEmpty()
+                : adjusts || (moved && !foreign));
         boolean lacksCapture = file.name != null && (file.state.lacksTotal()
                 || ((!file.state.hasOutcome() || file.state.amount() == 0) && !file.waiting().isEmpty()));
         boolean lacksTime = file.name != null && file.payment.isEmpty() && file.state.created() == 0 && !file.fetched
@@ -158,18 +171,16 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
                         .forEach(refund -> file.learn(refund.id(), Nature.RELEASE));
             }
         }
-        if (file.lacksPayment() && !file.id.isEmpty() && (adjusts || moved || file.state.failed())) {
-            PaymentName known = new KnownCharges(ledger).nameOf(file, files).orElse(null);
-            if (file.name == null && known != null && hasVersion8()) {
-                docket().takeWaiting(file);
-                if (known.byKey()) file.guess = known;
-            }
-            agrees &= naming.add(known);
+        if (file.lacksPayment() && !file.id.isEmpty() && (adjusts || file.hasUndelivered())) {
+            file.candidates = new KnownCharges(ledger).candidates(file, files);
+            PaymentName known = file.candidates.best().orElse(null);
+            if (file.name == null && known != null && hasVersion8()) docket().takeWaiting(file);
+            agrees &= known != null && hasVersion8() ? naming.addGuess(known) : naming.add(known);
         }
         file.labels = file.labels.judged(naming::allows);
         if (file.name == null || file.isUntouched()) return agrees;
         var recollection = new Recollection(ledger, naming, file);
-        recollection.recallConfirmation();
+        recollection.recallConfirmation(() -> !files.leadsOf(ledger, file.id).isEmpty());
         recollection.recallDisputes();
         DisputeReports.each(file.all()).filter(DisputeReports::isTied).forEach(dispute -> settleTie(file, dispute));
         recollection.recallRequests((bound, doubt) -> docket().review(bound, _ -> List.of(doubt)));
@@ -225,12 +236,12 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
     private Result deliver(ChargeFile file, Naming naming, List<Notice> notices, Saving saving) {
         PaymentName name = file.payment.isEmpty() ? file.name : new PaymentName(file.payment, false);
         if (name == null) return Result.IGNORED;
-        List<Delivery> deliveries = saving == Saving.APPLIED
-                ? List.of(Delivery.APPLIED)
-                : notices.stream()
-                        .map(notice -> ledger.call(new Notification(name.text(), name.byKey(), notice)::deliver))
-                        .toList()
-                        .stream().map(CompletableFuture::join).toList();
+        List<Delivery> deliveries = saving == Saving.APPLIED ? List.of(Delivery.APPLIED) : send(name, notices);
+        // Whichever of them makes a payment, its notification confirms that, so all else must be waiting there too.
+        if (file.candidates != null && file.lacksPayment()) {
+            file.candidates.provisional().stream().filter(other -> !other.equals(name))
+                    .forEach(other -> send(other, notices));
+        }
         if (name.byKey() && (deliveries.contains(Delivery.APPLIED) || deliveries.contains(Delivery.CONTRADICTED))) {
             naming.keyHasPayment();
         }
@@ -240,6 +251,18 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
             case PARKED -> Result.PARKED;
             case CONTRADICTED, UNKNOWN_PAYMENT -> Result.EXCEPTION;
         }).max(Comparator.naturalOrder()).orElse(Result.IGNORED);
+    }
+
+    /** From cluster version 9 they take one commit, and have one result. */
+    private List<Delivery> send(PaymentName name, List<Notice> notices) {
+        TransactionId id = name.byKey() ? null : ledger.gateway().ids().parseNotified(name.text());
+        if (notices.size() > 1 && hasVersion9() && (name.byKey() || id != null)) {
+            return List.of(ledger.call(gateway -> id == null
+                    ? gateway.notices.deliverByKey(name.text(), notices, 0, PrerequisiteFetcher.ALWAYS)
+                    : gateway.notices.deliver(id, notices, PrerequisiteFetcher.ALWAYS)).join());
+        }
+        return notices.stream().map(notice -> ledger.call(new Notification(name.text(), name.byKey(), notice)::deliver))
+                .toList().stream().map(CompletableFuture::join).toList();
     }
 
     private String subject(ChargeFile file) {

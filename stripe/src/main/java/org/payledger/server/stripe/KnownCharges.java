@@ -4,10 +4,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.calls.Page;
 import org.payledger.ledger.model.Cause;
-import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.tracking.Tracked;
 import org.payledger.server.routing.BackgroundGateway;
 
@@ -25,29 +23,35 @@ record KnownCharges(BackgroundGateway ledger) {
     }
 
     /**
-     * What stands in for a missing label: the id of the only Stripe sale in its currency that a notification has told of the
-     * charge, or is about to. If there is none, it is an unpaid key under which such a notification waits.
+     * What may stand in for a charge's missing label.
+     *
+     * @param leads the names that notifications have given it
+     * @param payments the ids of the Stripe payments in its currency that have been told of it, or are about to be
+     * @param provisional the open holds and unpaid keys under which a notification waits
      */
-    Optional<PaymentName> nameOf(ChargeFile file, ChargeFiles files) {
+    record Candidates(List<PaymentName> leads, List<PaymentName> payments, List<PaymentName> provisional) {
+        /** The only payment, or a provisional name if there is none. */
+        Optional<PaymentName> best() {
+            return payments.size() > 1
+                    ? Optional.empty()
+                    : Stream.concat(payments.stream(), provisional.stream()).findFirst();
+        }
+    }
+
+    Candidates candidates(ChargeFile file, ChargeFiles files) {
         String currency = Stream.concat(Stream.of(file.state.currency()), file.all().stream().map(Adjustment::currency))
                 .filter(code -> !code.isEmpty()).findFirst().orElse("");
         var naming = new Naming(ledger, file);
-        Optional<PaymentName> lead = lead(file, files, naming.now());
+        List<PaymentName> leads = files.leadsOf(ledger, file.id);
         // Asked first, so that a key which pays meanwhile is not missed by both.
-        Optional<PaymentName> unpaid = lead.filter(naming::isUnpaidKey);
-        List<String> found = Stream.concat(lead.flatMap(naming::openSale).stream(), paymentsToldOf(file.id))
-                .filter(sale -> isStripesIn(currency, sale) && !hasAnotherCharge(sale, file.id))
-                .map(sale -> ledger.gateway().ids().format(sale.recorded())).distinct().limit(2).toList();
-        if (found.isEmpty()) return unpaid;
-        return found.size() == 1 ? Optional.of(new PaymentName(found.getFirst(), false)) : Optional.empty();
-    }
-
-    /** A notification waits under a key for only so long. */
-    private Optional<PaymentName> lead(ChargeFile file, ChargeFiles files, long now) {
-        if (ledger.gateway().clusterVersion() < Gateway.VERSION_8) return Optional.empty();
-        Leads.Stored leads = files.leads(ledger, file.id).get();
-        return Optional.ofNullable(leads.name())
-                .filter(name -> !name.byKey() || now - leads.time() <= ledger.gateway().rules().windowMicros());
+        List<PaymentName> unpaid = leads.stream().filter(naming::isUnpaidKey).toList();
+        List<PaymentName> sales = Stream
+                .concat(leads.stream().flatMap(lead -> naming.openSale(lead).stream()), paymentsToldOf(file.id))
+                .filter(sale -> isStripesIn(currency, sale))
+                .map(sale -> new PaymentName(ledger.gateway().ids().format(sale.recorded()), false)).distinct()
+                .limit(leads.size() + 2L).toList();
+        return new Candidates(leads, sales.stream().filter(sale -> !sale.isProvisional()).toList(),
+                Stream.concat(sales.stream().filter(PaymentName::isProvisional), unpaid.stream()).toList());
     }
 
     private static boolean isStripesIn(String currency, Tracked sale) {
@@ -61,11 +65,6 @@ record KnownCharges(BackgroundGateway ledger) {
 
     private static boolean isStripe(@Nullable String processor) {
         return processor != null && processor.startsWith(PROCESSOR);
-    }
-
-    private static boolean hasAnotherCharge(Tracked payment, String charge) {
-        Charge bound = payment.view().charge();
-        return bound != null && !bound.id().isEmpty() && !bound.id().equals(charge);
     }
 
     private Page<Tracked> page(String charge, Optional<String> cursor) {

@@ -1,14 +1,18 @@
 package org.payledger.server.stripe;
 
 import java.util.List;
-import java.util.function.UnaryOperator;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Codec;
+import org.payledger.codec.Since;
+import org.payledger.ledger.gateway.Gateway;
+import org.payledger.server.routing.BackgroundGateway;
 
 /**
- * Where the events of an unlabelled charge and a notification that names it find each other, if neither the platform's file nor
- * a search would do. It is a row of the index under the charge's id alone, since a notification names no account. Its calls block.
+ * Where the events of a charge and the notifications that name it find each other. A notification writes here and then reads the
+ * charge's file, and an event writes the file and then reads here, so one always sees the other. It is a row of the index under
+ * the charge's id alone, since a notification names no account. Its calls block.
  */
 final class Leads {
     /** No account has this name. */
@@ -17,38 +21,73 @@ final class Leads {
     private static final Codec<Stored> CODEC = Codec.of(Stored.class);
     /** One id belongs to one account, which an organization's events may name in several ways. */
     private static final int MAX_ACCOUNTS = 8;
+    private static final int MAX_EARLIER = 15;
 
     /**
-     * @param accounts the connected accounts whose files of the charge have something waiting
-     * @param name what the latest notification calls the charge's payment, which may not have taken it yet
-     * @param time that notification's, in ledger time
+     * What a notification calls the charge's payment, which may not have taken it yet.
+     *
+     * @param time the first such notification's, in ledger time
      */
-    record Stored(List<String> accounts, @Nullable PaymentName name, long time) {}
+    record Lead(PaymentName name, long time) {}
 
+    /**
+     * @param accounts the connected accounts whose files of the charge lack a payment
+     * @param name with {@code time}, the newest {@link Lead}
+     * @param earlier the others, the newest first
+     */
+    record Stored(List<String> accounts, @Nullable PaymentName name, long time,
+            @Since(9) @Nullable List<Lead> earlier) {}
+
+    private final BackgroundGateway ledger;
     private final ChargeFiles.IndexRow row;
 
-    Leads(ChargeFiles.IndexRow row) {
+    Leads(BackgroundGateway ledger, ChargeFiles.IndexRow row) {
+        this.ledger = ledger;
         this.row = row;
     }
 
-    Stored get() {
-        return row.value().length == 0 ? new Stored(List.of(), null, 0) : CODEC.decode(row.value());
+    List<String> accounts() {
+        return stored().accounts;
+    }
+
+    /** The newest first. */
+    List<PaymentName> names() {
+        return live().stream().map(Lead::name).toList();
     }
 
     /** Returns false if another node has changed the row since it was read. */
     boolean addAccount(String account) {
-        return change(leads -> new Stored(
-                Stream.concat(leads.accounts.stream(), Stream.of(account)).distinct().limit(MAX_ACCOUNTS).toList(),
-                leads.name, leads.time));
+        Stored leads = stored();
+        return leads.accounts.contains(account) || leads.accounts.size() == MAX_ACCOUNTS
+                || set(new Stored(Stream.concat(leads.accounts.stream(), Stream.of(account)).toList(), leads.name,
+                        leads.time, leads.earlier));
     }
 
     /** Returns as {@link #addAccount} does. */
-    boolean setName(PaymentName name, long time) {
-        return change(leads -> new Stored(leads.accounts, name, time));
+    boolean addName(PaymentName name) {
+        List<Lead> earlier = live();
+        if (earlier.stream().map(Lead::name).anyMatch(name::equals)) return true;
+        boolean keeps = !earlier.isEmpty() && ledger.gateway().clusterVersion() >= Gateway.VERSION_9;
+        return set(new Stored(accounts(), name, Naming.now(ledger),
+                keeps ? earlier.stream().limit(MAX_EARLIER).toList() : null));
     }
 
-    private boolean change(UnaryOperator<Stored> change) {
-        Stored next = change.apply(get());
-        return next.equals(get()) || row.set(CODEC.encode(next));
+    /** A key may be used again once it has expired. */
+    private List<Lead> live() {
+        Stored leads = stored();
+        if (leads.name == null) return List.of();
+        long oldest = Naming.now(ledger) - ledger.gateway().rules().retentionMicros();
+        return Stream
+                .concat(Stream.of(new Lead(leads.name, leads.time)),
+                        Objects.requireNonNullElse(leads.earlier, List.<Lead>of()).stream())
+                .filter(lead -> !lead.name.byKey() || lead.time >= oldest).toList();
+    }
+
+    private Stored stored() {
+        return row.value().length == 0 ? new Stored(List.of(), null, 0, null) : CODEC.decode(row.value());
+    }
+
+    private boolean set(Stored next) {
+        return row.set(CODEC.encode(next));
     }
 }

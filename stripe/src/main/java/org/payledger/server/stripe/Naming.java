@@ -77,6 +77,27 @@ final class Naming {
     }
 
     /**
+     * Takes a notification's name in place of a label. The charge keeps an earlier such name while that may yet make a payment,
+     * unless this one has. Returns as {@link #add} does.
+     */
+    boolean addGuess(PaymentName name) {
+        PaymentName first = file.name;
+        boolean onHold = file.payment.startsWith(Ids.HOLD);
+        if (first != null && name.isProvisional() && !isRefusedKey(first) && !isEndedHold(file.payment)) return true;
+        // The notification waits on under the first name, so the charge need not depart from it.
+        if (first != null && (onHold ? !isFilesSale(name.text()) : isRefusedKey(first)))
+            moveTo(name, name.byKey() ? "" : name.text());
+        boolean agrees = add(name);
+        if (name.equals(file.name) && name.isProvisional()) file.guess = name;
+        return agrees;
+    }
+
+    /** Lists a notification that gives the charge to another payment than its own. */
+    void compareWith(PaymentName notified) {
+        if (!file.payment.isEmpty() && !allows(notified)) contradict(Objects.requireNonNull(file.name), notified, "");
+    }
+
+    /**
      * Takes an event's label of the charge. One that has been replaced contradicts nothing. Returns as {@link #add} does.
      *
      * @param present asks Stripe for the charge, which is then later than all that the file has
@@ -108,7 +129,13 @@ final class Naming {
                         .join());
             }
         }
-        return add(sighting.nameFor(file, event));
+        boolean agrees = add(sighting.nameFor(file, event));
+        // The edit may have overtaken every event with the key that it replaces.
+        if (isCharges && file.name != null && !namesNothing(sighting.name())) {
+            PaymentName.editedBy(event).filter(former -> !former.equals(file.name) && isUnpaidKey(former))
+                    .forEach(former -> file.moves = file.moves.leaving(former));
+        }
+        return agrees;
     }
 
     /** An intent's label stands in only for one that the charge never had, since it may have been corrected there. */
@@ -240,7 +267,7 @@ final class Naming {
      * Call it before the file has the sighting. An intent may be given to another payment after its debit has bounced, so a
      * name that the cancellation gave yields to the debit's own. Returns as {@link #add} does.
      */
-    boolean heedCancellation(Sighting sighting) {
+    boolean heedCancellation(Sighting sighting, Envelope event) {
         PaymentName first = file.name;
         PaymentName name = sighting.name();
         if (name == null) return true;
@@ -249,6 +276,7 @@ final class Naming {
             return true;
         }
         boolean stays = name.equals(first) || file.isMistyped() || madeBy(name, file.payment)
+                || PaymentName.editedBy(event).anyMatch(first::equals)
                 || (!file.payment.isEmpty() && isFilesSale(resolve(name, Long.MAX_VALUE)));
         boolean agrees = stays || !file.hasSentAny()
                 || contradict(first, name,
@@ -473,7 +501,11 @@ final class Naming {
         return now() - file.state.created();
     }
 
-    long now() {
+    private long now() {
+        return now(ledger);
+    }
+
+    static long now(BackgroundGateway ledger) {
         return ledger.call(gateway -> CompletableFuture.completedFuture(gateway.calls.clock())).join();
     }
 

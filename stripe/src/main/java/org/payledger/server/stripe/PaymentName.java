@@ -2,6 +2,7 @@ package org.payledger.server.stripe;
 
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.model.Ids;
 import org.payledger.server.api.Syntax;
 import org.payledger.server.http.Problem;
 import tools.jackson.databind.JsonNode;
@@ -16,6 +17,11 @@ record PaymentName(String text, boolean byKey) {
         if (!id.isEmpty()) return new PaymentName(id, false);
         String key = label(object, KEY);
         return key.isEmpty() ? null : new PaymentName(key, true);
+    }
+
+    /** Whether notices may wait under it for a payment that is never made: it is a key, or the id of a hold. */
+    boolean isProvisional() {
+        return byKey || text.startsWith(Ids.HOLD);
     }
 
     /** The names that an edit has replaced or removed. */

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,11 +30,13 @@ record Recollection(BackgroundGateway ledger, Naming naming, ChargeFile file) {
     /**
      * The ledger may have had the charge's capture from elsewhere. An object that names no charge will never learn a total,
      * so it is enough that no money is left to confirm.
+     *
+     * @param isNotified whether a notification says that the charge has collected, though it may not have been applied yet
      */
-    void recallConfirmation() {
-        file.confirmed = !file.state.hasOutcome() && naming.find(naming.likelyPayment())
+    void recallConfirmation(BooleanSupplier isNotified) {
+        file.confirmed = !file.state.hasOutcome() && (naming.find(naming.likelyPayment())
                 .filter(found -> file.id.isEmpty() ? needsNoConfirming(found) : naming.hasThisCharge(found))
-                .isPresent();
+                .isPresent() || (!file.id.isEmpty() && isNotified.getAsBoolean()));
     }
 
     private static boolean needsNoConfirming(Tracked payment) {

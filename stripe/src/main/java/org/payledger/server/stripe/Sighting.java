@@ -17,11 +17,12 @@ import tools.jackson.databind.JsonNode;
  * @param name the label of the charge or its intent
  * @param turn how the object stands, if it is a refund
  * @param intent the object's id, if it is an intent, or empty
+ * @param blamed whether it is an intent whose error names the charge
  * @param labels those of its refunds and disputes
  * @param time its event's
  */
 record Sighting(String charge, @Nullable PaymentName name, ChargeState state, List<Adjustment> adjustments,
-        RefundNotes.@Nullable Turn turn, String intent, List<Label> labels, long time) {
+        RefundNotes.@Nullable Turn turn, String intent, boolean blamed, List<Label> labels, long time) {
     private static final Set<String> BETWEEN_CHARGES = Set.of("requires_payment_method", "requires_confirmation",
             "requires_action");
 
@@ -57,7 +58,7 @@ record Sighting(String charge, @Nullable PaymentName name, ChargeState state, Li
 
     /** Some refunds of a charge that Stripe was asked for. */
     static Sighting ofFetched(String charge, List<JsonNode> refunds, Envelope event) {
-        return new Sighting(charge, null, ChargeState.UNKNOWN, List.of(), null, "", List.of(), event.time())
+        return new Sighting(charge, null, ChargeState.UNKNOWN, List.of(), null, "", false, List.of(), event.time())
                 .withRefunds(refunds, event.fetched());
     }
 
@@ -87,14 +88,13 @@ record Sighting(String charge, @Nullable PaymentName name, ChargeState state, Li
                 && !isMistake(name, file, meansNone)
                 && (isCancellation()
                         ? file.state.declined() || file.state.stage() == ChargeState.Stage.PROCESSING
-                        : file.state.declined() && !file.moves.byCancellation());
+                        : file.state.declined() && !blamed && !file.moves.byCancellation());
     }
 
     /** An intent may still bear a name that has been corrected on its charge. A debit ends with its intent in any case. */
     private static boolean isMistake(PaymentName name, ChargeFile file, Predicate<PaymentName> meansNone) {
-        boolean corrected = file.moves.former().contains(name);
-        return (corrected && !name.byKey())
-                || ((corrected || file.state.stage() != ChargeState.Stage.AUTHORIZED) && meansNone.test(name));
+        return file.moves.former().contains(name)
+                || (file.state.stage() != ChargeState.Stage.AUTHORIZED && meansNone.test(name));
     }
 
     /** Whether it is that of an intent which has made a charge. */
@@ -108,7 +108,7 @@ record Sighting(String charge, @Nullable PaymentName name, ChargeState state, Li
 
     /** The same as an attempt of its own. */
     Sighting withoutCharge() {
-        return new Sighting(intent, name, state, adjustments, turn, intent, labels, time);
+        return new Sighting(intent, name, state, adjustments, turn, intent, blamed, labels, time);
     }
 
     /**
@@ -125,7 +125,7 @@ record Sighting(String charge, @Nullable PaymentName name, ChargeState state, Li
         PaymentName name = PaymentName.in(charge);
         // API versions before 2022-11-15 embed the latest refunds.
         return new Sighting(Envelope.idOf(charge), name == null ? PaymentName.in(charge.path("payment_intent")) : name,
-                ChargeState.ofCharge(charge, event), List.of(), null, "", List.of(), event.time())
+                ChargeState.ofCharge(charge, event), List.of(), null, "", false, List.of(), event.time())
                 .withRefunds(charge.at("/refunds/data").valueStream().toList(), event);
     }
 
@@ -133,7 +133,7 @@ record Sighting(String charge, @Nullable PaymentName name, ChargeState state, Li
         return new Sighting(charge, name, state,
                 refunds.stream().flatMap(refund -> Adjustment.ofRefund(refund, event).stream()).map(this::asListed)
                         .toList(),
-                null, "",
+                null, "", false,
                 refunds.stream().map(refund -> Label.of(refund, event)).toList(), time);
     }
 
@@ -147,6 +147,7 @@ record Sighting(String charge, @Nullable PaymentName name, ChargeState state, Li
     private static Sighting ofIntent(JsonNode intent, Envelope event) {
         ChargeState state = ChargeState.ofIntent(intent, event);
         String charge = state.declined() ? Envelope.idOf(intent.at("/last_payment_error/charge")) : "";
+        boolean blamed = !charge.isEmpty();
         if (charge.isEmpty()) charge = Envelope.idOf(intent.path("latest_charge"));
         if (charge.isEmpty()) charge = Envelope.idOf(intent.at("/charges/data/0"));
         // An intent can end with no charge at all. That is an attempt of its own, and must not end another.
@@ -158,7 +159,7 @@ record Sighting(String charge, @Nullable PaymentName name, ChargeState state, Li
         }
         // A decline may have made no charge, and its label then says nothing of the latest.
         return new Sighting(charge, state.isMereDecline() ? null : PaymentName.in(intent), state, List.of(), null,
-                Envelope.idOf(intent), List.of(), event.time());
+                Envelope.idOf(intent), blamed, List.of(), event.time());
     }
 
     private static Sighting ofAdjustment(JsonNode object, List<Adjustment> adjustments, RefundNotes.@Nullable Turn turn,
@@ -167,7 +168,7 @@ record Sighting(String charge, @Nullable PaymentName name, ChargeState state, Li
         Sighting charge = reference.isObject()
                 ? ofCharge(reference, event.fetched())
                 : ofFetched(Envelope.idOf(reference), List.of(), event);
-        return new Sighting(charge.charge, charge.name, charge.state, adjustments, turn, "",
+        return new Sighting(charge.charge, charge.name, charge.state, adjustments, turn, "", false,
                 List.of(Label.of(object, event)), event.time());
     }
 }

@@ -87,7 +87,8 @@ final class StripeEvents {
         var ledger = new BackgroundGateway(gateway, thread);
         var early = new EarlyEvents(ledger, files, event -> follower(event, ledger), charge.id(),
                 new PaymentName(notification.payment(), notification.byKey()));
-        return CompletableFuture.supplyAsync(() -> early.around(delivery), Thread::startVirtualThread)
+        return CompletableFuture.runAsync(early::pickUp, Thread::startVirtualThread)
+                .thenComposeAsync(_ -> delivery.get(), thread)
                 .whenCompleteAsync((_, _) -> {}, thread);
     }
 

@@ -9,6 +9,9 @@
  * <p>A charge that moves from an unpaid key sends a <em>departure</em> there first, and each notice under a key bears the file's
  * <em>generation</em>, so that key's shard can refuse a stale one. A <em>lead</em> lets an unlabelled charge and a notification find each other.
  *
+ * <p>All that a file shows reaches the ledger in one commit, and before any notification that says the charge has collected. So
+ * no money is payable while part of it is known to be gone.
+ *
  * <p>The file holds only what is needed to read Stripe's format. What notices mean for a payment, in any order, is the ledger's
  * to decide, as it is for every processor. {@link org.payledger.server.stripe.OldDisputes} is the exception, during an upgrade.
  *

@@ -204,6 +204,16 @@ class StripeUnlabelledTest extends StripeScript {
     }
 
     @Test
+    void soIsOneThatHadAPaymentWhenItWasGivenToAnother() {
+        Sale sale = unlabelled("usd");
+        dispute(sale);
+        confirm(rig.payByCard("card", 5_000), sale);
+        assertThat(rig.exceptions()).isEmpty();
+        confirm(rig.payByCard("other", 5_000), sale);
+        assertThat(rig.exceptionKinds()).containsExactly("contradiction");
+    }
+
+    @Test
     void soIsOneInAnotherCurrency() {
         Sale sale = unlabelled("eur");
         confirm(rig.payByCard("card", 5_000), sale);

@@ -53,14 +53,25 @@ public final class Notices {
     }
 
     public CompletableFuture<Delivery> deliver(TransactionId payment, Notice notice, BooleanSupplier wanted) {
-        Sending sending = new Sending(payment, notice, wanted);
+        return deliver(payment, List.of(notice), wanted);
+    }
+
+    /** Several notices need cluster version 9, and are applied in one commit. The result is the worst that any of them got. */
+    public CompletableFuture<Delivery> deliver(TransactionId payment, List<Notice> notices, BooleanSupplier wanted) {
+        Sending sending = new Sending(payment, notices, wanted);
         return lostIds.isReachable(payment)
-                ? calls.start(payment.shard(), new Command.Deliver(payment, notice, List.of()), sending)
+                ? calls.start(payment.shard(), sending.command(payment, List.of()), sending)
                 : sending.goOn(completedFuture(new Reply.Lost()));
     }
 
     public CompletableFuture<Delivery> deliverByKey(String key, Notice notice, long listed, BooleanSupplier wanted) {
-        return sendByKey(key, notice, listed, wanted, null).thenCompose(this::refer).thenApply(Notices::delivery);
+        return deliverByKey(key, List.of(notice), listed, wanted);
+    }
+
+    /** Several notices are applied, or left to wait, as one. */
+    public CompletableFuture<Delivery> deliverByKey(String key, List<Notice> notices, long listed,
+            BooleanSupplier wanted) {
+        return sendByKey(key, notices, listed, wanted, null).thenCompose(this::refer).thenApply(Notices::delivery);
     }
 
     /**
@@ -69,17 +80,17 @@ public final class Notices {
      *
      * @param parkedUnder the reservation under which the notice already waits
      */
-    private CompletableFuture<Reply> sendByKey(String key, Notice notice, long listed, BooleanSupplier wanted,
+    private CompletableFuture<Reply> sendByKey(String key, List<Notice> notices, long listed, BooleanSupplier wanted,
             Reply.@Nullable Reserved parkedUnder) {
-        Command toOwner = new Command.DeliverByKey(key, 0, notice, listed, List.of());
+        Command toOwner = Command.DeliverByKey.of(key, 0, notices, listed, List.of());
         return afterSearch(KeyHash.of(sha256, key), shard -> calls.start(shard, toOwner))
                 .thenCompose(reply -> {
                     if (!(reply instanceof Reply.Reserved reservation)) return completedFuture(reply);
                     if (reservation.equals(parkedUnder)) return completedFuture(new Reply.Kept());
                     return fetcher.run(evidence -> calls.write(reservation.shard(),
-                            new Command.DeliverByKey(key, reservation.time(), notice, listed, evidence)), wanted)
+                            Command.DeliverByKey.of(key, reservation.time(), notices, listed, evidence)), wanted)
                             .thenCompose(outcome -> outcome instanceof Reply.Kept
-                                    ? sendByKey(key, notice, listed, wanted, reservation)
+                                    ? sendByKey(key, notices, listed, wanted, reservation)
                                     : completedFuture(outcome));
                 });
     }
@@ -218,16 +229,16 @@ public final class Notices {
         };
     }
 
-    /** A notice on its way to a payment that it names by id. */
+    /** Notices on their way to a payment that they name by id. */
     private final class Sending extends Calls.Result<Delivery> {
         private final TransactionId payment;
-        private final Notice notice;
+        private final List<Notice> notices;
         private final BooleanSupplier wanted;
         private final long since = calls.clock();
 
-        Sending(TransactionId payment, Notice notice, BooleanSupplier wanted) {
+        Sending(TransactionId payment, List<Notice> notices, BooleanSupplier wanted) {
             this.payment = payment;
-            this.notice = notice;
+            this.notices = notices;
             this.wanted = wanted;
         }
 
@@ -250,16 +261,23 @@ public final class Notices {
                     .thenApply(Notices::delivery);
         }
 
-        /** If the lost payment has none, the notice is listed under the id that the processor knows. */
+        /** If the lost payment has none, each notice is listed under the id that the processor knows. */
         private CompletableFuture<Reply> toSuccessor() {
             return lostIds.successor(payment).thenCompose(found -> found.isPresent()
                     ? fetcher.run(to(found.get()), wanted)
-                    : flag(Case.Kind.UNKNOWN_PAYMENT, ids.format(Ids.PAYMENT, payment), notice.describe()));
+                    : Futures.all(notices, notice -> flag(Case.Kind.UNKNOWN_PAYMENT, ids.format(Ids.PAYMENT, payment),
+                            notice.describe())).thenApply(List::getFirst));
+        }
+
+        Command command(TransactionId id, List<Evidence> evidence) {
+            return notices.size() == 1
+                    ? new Command.Deliver(id, notices.getFirst(), evidence)
+                    : new Command.DeliverAll(id, notices, evidence);
         }
 
         private Function<List<Evidence>, CompletableFuture<Reply>> to(TransactionId id) {
             return evidence -> {
-                Command command = new Command.Deliver(id, notice, evidence);
+                Command command = command(id, evidence);
                 return evidence.isEmpty() ? calls.start(id.shard(), command) : calls.write(id.shard(), command);
             };
         }

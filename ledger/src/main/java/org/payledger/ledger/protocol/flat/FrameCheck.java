@@ -76,6 +76,7 @@ public final class FrameCheck {
         switch (command) {
             case Command.ReserveKey _,Command.Execute _ -> keyed(KeyedCommand.of(command));
             case Command.Deliver deliver -> evidence(deliver.evidence());
+            case Command.DeliverAll deliver -> evidence(deliver.evidence());
             case Command.FileCharge file -> require(file.expectedVersion() >= 0
                     && file.notices().size() <= Command.FileCharge.MOST_NOTICES, "a charge's file");
             case Command.DeliverByKey deliver -> {

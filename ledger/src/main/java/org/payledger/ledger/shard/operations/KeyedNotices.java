@@ -6,6 +6,7 @@ import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Notice;
+import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.tracking.Tracked;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Parked;
@@ -46,16 +47,33 @@ public final class KeyedNotices {
     }
 
     public Reply deliver(Command.DeliverByKey command) {
+        if (command.more() == null) return deliverOne(command);
+        KeyHash key = KeyHash.of(sha256, command.key());
+        Recorded sale = tracked(keyed.find(key, command.reservationTime())) instanceof Reply.Found(Tracked found)
+                ? found.recorded()
+                : null;
+        Reply reply = payments.groups.apply(sale, command.notices(), command.evidence(), notice -> deliverOne(
+                new Command.DeliverByKey(command.key(), command.reservationTime(), notice, command.listed(),
+                        command.evidence())));
+        boolean lacks = reply instanceof Reply.Unopened || reply instanceof Reply.Lacking
+                || reply instanceof Reply.Later;
+        return sale != null && lacks && command.reservationTime() == 0 ? keyed.reserved(key) : reply;
+    }
+
+    private Reply tracked(Reply known) {
+        return known instanceof Reply.Located(long position, _)
+                ? new Reply.Found(journal.track(journal.read(position)))
+                : known;
+    }
+
+    private Reply deliverOne(Command.DeliverByKey command) {
         if (payments.departures.refuses(command.notice())) return new Reply.PlannedBeforeUpgrade();
         KeyHash key = KeyHash.of(sha256, command.key());
         Reply known = keyed.find(key, command.reservationTime());
         Reply uses = command.reservationTime() == 0 && isOwners(known) ? reuse.screen(key, command.notice()) : Reply.OK;
         if (uses instanceof Reply.MayBeUsed) return uses;
         if (uses instanceof Reply.Absent) return cases.unmatched(key.slot(), command.key(), command.notice());
-        if (known instanceof Reply.Located(long position, _)) {
-            known = new Reply.Found(journal.track(journal.read(position)));
-        }
-        return switch (known) {
+        return switch (tracked(known)) {
             case Reply.Found(Tracked found) when Payments.takesNotices(found.recorded())
                     && !reuse.isSuspect(command.notice(), command.listed(), found.recorded()) -> {
                 Reply reply = payments.departures.screen(found.recorded(), command.notice(), false,

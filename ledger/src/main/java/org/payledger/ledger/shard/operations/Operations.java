@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.LongFunction;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Exact;
 import org.payledger.ledger.model.AccountDefinition;
@@ -34,6 +33,7 @@ import org.payledger.ledger.shard.accounts.Holds;
 import org.payledger.ledger.shard.accounts.Posting;
 import org.payledger.ledger.shard.accounts.Postings;
 import org.payledger.ledger.shard.journal.Journal;
+import org.payledger.ledger.shard.payments.EarlyNotices;
 import org.payledger.ledger.shard.payments.Payments;
 import org.payledger.ledger.shard.state.Header;
 import org.payledger.ledger.shard.state.OwnedSlots;
@@ -65,7 +65,7 @@ public final class Operations {
 
     public Operations(Header header, AccountBook book, Journal journal, Postings postings, Holds holds,
             Payments payments,
-            OwnedSlots ownedSlots, Recovery recovery, ResendingGate resending, Predicate<KeyHash> deductionWaits) {
+            OwnedSlots ownedSlots, Recovery recovery, ResendingGate resending, EarlyNotices early) {
         this.resending = resending;
         this.ownedSlots = ownedSlots;
         this.recovery = recovery;
@@ -75,7 +75,7 @@ public final class Operations {
         this.postings = postings;
         this.holds = holds;
         this.payments = payments;
-        sales = new Sales(journal, postings, holds, payments, deductionWaits);
+        sales = new Sales(journal, postings, holds, payments, early);
     }
 
     /** @param disputed whether a dispute waits, so that a payment must also be able to post to {@code disputes:} */

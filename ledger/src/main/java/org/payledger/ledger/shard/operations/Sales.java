@@ -3,7 +3,6 @@ package org.payledger.ledger.shard.operations;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Accounts;
@@ -26,6 +25,7 @@ import org.payledger.ledger.shard.accounts.Holds;
 import org.payledger.ledger.shard.accounts.Posting;
 import org.payledger.ledger.shard.accounts.Postings;
 import org.payledger.ledger.shard.journal.Journal;
+import org.payledger.ledger.shard.payments.EarlyNotices;
 import org.payledger.ledger.shard.payments.Payments;
 
 /** Makes the payments that have a processor, splits, a reference or flags. Those from a customer to one merchant take a shorter path. */
@@ -34,11 +34,10 @@ final class Sales {
     private final Postings postings;
     private final Holds holds;
     private final Payments payments;
-    private final Predicate<KeyHash> deductionWaits;
+    private final EarlyNotices early;
 
-    /** @param deductionWaits whether a refund or a dispute waits for a key's payment */
-    Sales(Journal journal, Postings postings, Holds holds, Payments payments, Predicate<KeyHash> deductionWaits) {
-        this.deductionWaits = deductionWaits;
+    Sales(Journal journal, Postings postings, Holds holds, Payments payments, EarlyNotices early) {
+        this.early = early;
         this.journal = journal;
         this.postings = postings;
         this.holds = holds;
@@ -50,8 +49,7 @@ final class Sales {
         PaymentTerms terms = PaymentTerms.of(operation);
         Reply obstacle = unusable(terms, disputed, evidence);
         if (obstacle == null)
-            obstacle = unfunded(terms, terms.processor() == null, terms.keepsFee() && deductionWaits.test(key),
-                    evidence);
+            obstacle = unfunded(terms, terms.processor() == null, key, List.of(), evidence);
         return obstacle != null ? obstacle : new Reply.Posted(post(terms, operation.metadata(), null, null), false);
     }
 
@@ -71,9 +69,7 @@ final class Sales {
                 operation.splits() != null, held.currency(), operation.flags());
         List<Notice> waiting = holds.notices.of(hold);
         Reply obstacle = unusable(terms, disputed || waiting.stream().anyMatch(Notice::isDispute), evidence);
-        if (obstacle == null && terms.keepsFee()
-                && (waiting.stream().anyMatch(Notice::isRefundOrDispute) || deductionWaits.test(key)))
-            obstacle = unfunded(terms, false, true, evidence);
+        if (obstacle == null && terms.keepsFee()) obstacle = unfunded(terms, false, key, waiting, evidence);
         if (obstacle != null) return obstacle;
         boolean inherits = held.processor() != null || held.metadata().reference() != null;
         Recorded payment = post(terms, inherits ? operation.metadata().orElse(held.metadata()) : operation.metadata(),
@@ -86,13 +82,15 @@ final class Sales {
 
     /**
      * The notices that wait for a payment are applied in the same command, which can fetch nothing more. If it keeps its fee they
-     * may take that much more than it brings, so each merchant must first have the fee here, or borrow it.
+     * may take more than it brings, so each merchant must first have the difference here, or borrow it.
      */
-    private @Nullable Reply unfunded(PaymentTerms terms, boolean byPayer, boolean byMerchants,
+    private @Nullable Reply unfunded(PaymentTerms terms, boolean byPayer, KeyHash key, List<Notice> onHold,
             List<Evidence> evidence) {
         Posting debits = postings.begin();
         if (byPayer) debits.add(terms.payer(), terms.currency(), -terms.amount());
-        if (byMerchants) terms.splits().forEach(split -> debits.add(split.merchant(), terms.currency(), -split.fee()));
+        if (terms.keepsFee())
+            early.fundsNeeded(terms, key, onHold)
+                    .forEach(leg -> debits.add(leg.account(), leg.currency(), -leg.amount()));
         return postings.unfunded(debits,
                 account -> account.kind == AccountKind.MERCHANT ? Debit.FORCED : Debit.VOLUNTARY,
                 evidence);

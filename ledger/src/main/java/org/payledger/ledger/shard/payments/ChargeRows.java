@@ -79,6 +79,10 @@ public final class ChargeRows {
         } else if (!current.isSameAs(next)) {
             return Reply.ABSENT;
         }
+        if (header.follows(RuleVersion.V0_9) && !command.notices().isEmpty()) {
+            Reply reply = payments.groups.notify(command.payment(), command.notices(), List.of());
+            return reply instanceof Reply.Ok ? reply : new Reply.Kept();
+        }
         for (Notice notice : command.notices()) {
             if (!(payments.notify(command.payment(), notice, List.of()) instanceof Reply.Ok)) return new Reply.Kept();
         }

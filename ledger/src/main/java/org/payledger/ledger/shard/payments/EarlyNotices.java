@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Charge;
@@ -14,6 +15,7 @@ import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.Leg;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.PaymentTotals;
@@ -125,10 +127,22 @@ public final class EarlyNotices {
         return header.follows(RuleVersion.V0_4) && parked.open(key) != null;
     }
 
-    /** Whether a refund or a dispute is among what {@link #around} is about to apply. */
-    public boolean hasRefundOrDispute(KeyHash key) {
+    /**
+     * What each merchant of a new payment that keeps its fee must have beside its share, for the notices that {@link #around} is
+     * about to apply.
+     *
+     * @param onHold those that have waited on its hold
+     */
+    public List<Leg> fundsNeeded(PaymentTerms terms, KeyHash key, List<Notice> onHold) {
         Queue queue = header.parkedKeys > 0 ? parked.get(key) : null;
-        return queue != null && parked.hasRefundOrDispute(key, queue);
+        List<Notice> waiting = new ArrayList<>(onHold);
+        if (queue != null) waiting.addAll(parked.all(key, queue));
+        if (waiting.stream().noneMatch(Notice::isRefundOrDispute) && (queue == null || !queue.disputed()))
+            return List.of();
+        return header.follows(RuleVersion.V0_9)
+                ? terms.mostBelowZero(waiting)
+                : terms.splits().stream().map(split -> new Leg(split.merchant(), terms.currency(), split.fee()))
+                        .toList();
     }
 
     /** Whether any notice could be waiting for an operation. */
@@ -258,19 +272,30 @@ public final class EarlyNotices {
         KeyHash key = KeyHash.of(sha256, command.key());
         Queue queue = parked.open(key);
         if (queue == null) return Reply.OK;
-        Reply[] left = {new Reply.More(RowKeys.FIRST)};
         return switch (verdict(key, queue, command.reservationTime())) {
             case Verdict.Wait _ -> Reply.OK;
             case Verdict.PassOn(Reply where) -> where;
-            case Verdict.Apply(Recorded payment) -> parked.removePage(key, queue, _ -> true, notice -> {
-                Reply reply = payments.departures.screen(payment, notice, true,
-                        () -> apply(key, queue, payment, notice, command.evidence(), null));
-                if (!Payments.isDone(reply)) left[0] = reply;
-                return Payments.isDone(reply);
-            }) ? Reply.OK : left[0];
+            case Verdict.Apply(Recorded payment) -> {
+                Supplier<Reply> page = () -> applyPage(key, queue, payment, command.evidence());
+                if (!header.follows(RuleVersion.V0_9)) yield page.get();
+                Reply obstacle = payments.groups.obstacle(payment, parked.page(key, queue, queue.first()).notices(),
+                        command.evidence());
+                yield obstacle != null ? obstacle : header.allowance.withoutPause(page);
+            }
             case Verdict.Unmatched unmatched ->
-                affordsPage(queue) && giveUpPage(key, queue, unmatched) ? Reply.OK : left[0];
+                affordsPage(queue) && giveUpPage(key, queue, unmatched) ? Reply.OK : new Reply.More(RowKeys.FIRST);
         };
+    }
+
+    /** For notices that have reached their payment after it was made. */
+    private Reply applyPage(KeyHash key, Queue queue, Recorded payment, List<Evidence> evidence) {
+        Reply[] left = {new Reply.More(RowKeys.FIRST)};
+        return parked.removePage(key, queue, _ -> true, notice -> {
+            Reply reply = payments.departures.screen(payment, notice, true,
+                    () -> apply(key, queue, payment, notice, evidence, null));
+            if (!Payments.isDone(reply)) left[0] = reply;
+            return Payments.isDone(reply);
+        }) ? Reply.OK : left[0];
     }
 
     public Reply read(Query.ParkedNotices query) {

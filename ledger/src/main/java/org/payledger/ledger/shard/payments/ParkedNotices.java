@@ -129,12 +129,11 @@ public final class ParkedNotices {
                         queue.first, next, disputed));
     }
 
-    /** Some notices from a number on. They are read singly, as a scan would pass over every deleted row after them. */
-    boolean hasRefundOrDispute(KeyHash key, Queue queue) {
-        return queue.disputed
-                || IntStream.range(queue.first, queue.next).anyMatch(number -> notice(key, number).isRefundOrDispute());
+    List<Notice> all(KeyHash key, Queue queue) {
+        return IntStream.range(queue.first, queue.next).mapToObj(number -> notice(key, number)).toList();
     }
 
+    /** Some notices from a number on. They are read singly, as a scan would pass over every deleted row after them. */
     ParkedPage page(KeyHash key, Queue queue, int from) {
         List<Integer> numbers = IntStream.range(from, Math.min(queue.next, from + PAGE)).boxed().toList();
         List<Long> times = numbers.stream().map(number -> arrival(key, queue, number)).toList();

@@ -89,6 +89,7 @@ public final class Payments {
     }
 
     public final Departures departures;
+    public final NoticeGroups groups;
     final PaymentWriter writer;
     private final Header header;
     private final Journal journal;
@@ -113,6 +114,7 @@ public final class Payments {
         rows = new PaymentRows(store);
         writer = new PaymentWriter(header, journal, rows, cases);
         departures = new Departures(store, header, this);
+        groups = new NoticeGroups(header, journal, postings, this);
         oldReleases = new OldReleases(rows, cases);
         oldRequests = new OldRequests(store, rows, cases);
     }
@@ -190,6 +192,22 @@ public final class Payments {
         if (waited != null && !waited.id().isEmpty()) index(SearchBy.CHARGE, waited.id(), payment);
         boolean followed = !misfit && (draft.attempt == PaymentPart.NO_CHARGE || after.matterOf(draft.attempt) == null);
         return followed ? Reply.OK : new Reply.Contradicted();
+    }
+
+    /** A payment's totals now, and then each that some notices would lead to in turn. Null if that work is put off. */
+    @Nullable
+    List<PaymentTotals> foresee(Tracked tracked, List<Notice> notices) {
+        Stored payment = load(tracked);
+        if (header.allowance.putsOff(notices.size() * payment.leastWork() + payment.mostWork())) return null;
+        List<PaymentTotals> course = new ArrayList<>(List.of(payment.binding().totals()));
+        PaymentDraft draft = draft(payment);
+        for (Notice notice : notices) {
+            if (isInOtherCurrency(payment, notice)) continue;
+            draft.join(notice);
+            PaymentTotals totals = new Binding(draft.state(), payment.terms).totals();
+            if (!totals.equals(course.getLast())) course.add(totals);
+        }
+        return course;
     }
 
     private Reply applyToHold(Tracked hold, Notice notice, List<Evidence> evidence) {
@@ -419,14 +437,18 @@ public final class Payments {
 
     /** Lists a notice that is about other money than the payment's. */
     private boolean misfit(Stored payment, Notice notice) {
-        Charge charge = Notice.chargeOf(notice);
-        if (charge != null && !charge.hasOwnFormat() && !charge.currency().equals(payment.terms.currency())) {
+        if (isInOtherCurrency(payment, notice)) {
             cases.misfit(payment.recorded, notice.describe());
             return true;
         }
         if (!(notice instanceof Notice.Plain(Fact fact, _)) || fact.fits(payment.recorded)) return false;
         cases.misfit(payment.recorded, fact.describe());
         return true;
+    }
+
+    private static boolean isInOtherCurrency(Stored payment, Notice notice) {
+        Charge charge = Notice.chargeOf(notice);
+        return charge != null && !charge.hasOwnFormat() && !charge.currency().equals(payment.terms.currency());
     }
 
     private Reply advance(Stored payment, PaymentDraft draft, Binding after, Baseline baseline,
@@ -444,7 +466,9 @@ public final class Payments {
                         payment.terms.pending(posted));
         Reply obstacle = postings.obstacle(legs, pending, debits, evidence);
         if (obstacle != null) return obstacle;
-        List<Leg> belowZero = Leg.difference(payment.terms.belowZero(after.totals()), payment.terms.belowZero(posted));
+        List<Leg> belowZero = posted.equals(after.totals())
+                ? List.of()
+                : Leg.difference(payment.terms.belowZero(after.totals()), payment.terms.belowZero(posted));
         Recorded recorded = draft.visible || !legs.isEmpty() || before.status() != after.status()
                 ? postings.post(cause.make(journal.earlier(payment.recorded), pending.isEmpty() ? null : pending,
                         belowZero.isEmpty() ? null : belowZero), legs)

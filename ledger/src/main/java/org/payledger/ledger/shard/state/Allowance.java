@@ -1,5 +1,7 @@
 package org.payledger.ledger.shard.state;
 
+import java.util.function.Supplier;
+
 /**
  * How much work one log entry may still spend on large payments. An entry's bytes are bounded, but a small command can go
  * through thousands of rows, on every replica at once. So once the allowance is spent, such a command is told to come again.
@@ -13,6 +15,7 @@ public final class Allowance {
     private static final long LIGHT = 48;
 
     private long left = Long.MAX_VALUE;
+    private boolean mayPause = true;
 
     void enter(RuleVersion version) {
         left = version.atLeast(RuleVersion.V0_7) ? PER_ENTRY : Long.MAX_VALUE;
@@ -20,7 +23,17 @@ public final class Allowance {
 
     /** Whether a command that may take so much work must wait for another entry. */
     public boolean putsOff(long mostWork) {
-        return left <= 0 && mostWork > LIGHT;
+        return mayPause && left <= 0 && mostWork > LIGHT;
+    }
+
+    /** Runs steps that belong in one entry. Their work is counted, but none of them is put off. */
+    public <T> T withoutPause(Supplier<T> steps) {
+        mayPause = false;
+        try {
+            return steps.get();
+        } finally {
+            mayPause = true;
+        }
     }
 
     /** For work that is known beforehand: counts it, or returns false if it is put off. */
