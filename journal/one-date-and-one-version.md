@@ -32,3 +32,23 @@ lines, and one could no longer read a trait's whole list in one place.
 A hold must end on time, so it counts an outage that two machines measured. A key must outlast its retention in service, so it
 counts none. Both go by one stopwatch. A step of over five seconds between entries is now a gap for keys alone. The limit is the
 host's, which logs an entry every second, so `Batch` passes it to the shard. The ledger's own tests let days pass in one step.
+
+## What ages a sale
+
+| Option | Verdict |
+|---|---|
+| Only what stopwatches saw, as for keys | Every restart would put each release off past midnight, for up to 180 days. A daily payout job would miss a day |
+| Do not follow a leap until it is confirmed | A time daemon with a wrong source, the likeliest cause, would confirm it |
+| Take all leaps off today's date | A reserve of 90 days would delay sales from after the leap too, for 90 days |
+| **Leave out the leaps that a stopwatch ran through, for the delay and the reserve apart** | Chosen |
+
+Such a leap is false whichever way the clocks were wrong. A stop's length cannot be checked from inside, and a long one already waits
+for a daemon or an operator. Leaps of up to ten minutes count, as they do across a stop. Clocks that are fast from the start move
+midnight, and no rule inside the cluster can see that.
+
+## When a payout may take less
+
+The payout must tell a real rival from a late attempt at a debit that has been answered. Counting three sweeps passes the test, but
+three late attempts would shrink a payout again. The time that the rival's gateway had seen is not enough either, since a shard with
+a faster clock may have given it before the payout began. The time of the shard that found the debit undecided is exact: the payout's
+first sweep wrote to that shard, so a later time there is later in fact.

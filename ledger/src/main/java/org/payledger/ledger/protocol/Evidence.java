@@ -57,10 +57,12 @@ public sealed interface Evidence {
      * During this request, a gather took back every lost grant and reached every part. It comes with that gather's yields.
      *
      * @param granted present if this holds only until the home grants more, which an abandoned attempt at a debit may make it do
+     * @param since in a repeated sweep, the gateway's time after the first. A grant to a debit that was undecided later voids nothing
      */
     @Tag(10)
     @Since(6)
-    record Swept(String account, @Since(8) @Nullable Granted granted) implements Evidence {
+    record Swept(String account, @Since(8) @Nullable Granted granted,
+            @Since(9) @Nullable Long since) implements Evidence {
         /** All that a home had given to its parts. Its shard and era together change whenever it moves. */
         public record Granted(int home, int era, Exact total) {
             public static Granted by(int home, Counters totals) {

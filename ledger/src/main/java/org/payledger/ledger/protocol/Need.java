@@ -14,10 +14,11 @@ import org.payledger.codec.Since;
  * @param home present if the shard is the account's home
  * @param rank present if its transaction debits several accounts, and so takes turns with its rivals
  * @param upTo present if the debit takes as much of this amount as there is. It is then refused only as a debit of 1
+ * @param time the shard's, when it found the debit undecided
  */
 public record Need(String account, long debit, Exact missing, boolean forced, Counters counters,
         @Nullable HomeView home, @Since(5) @Nullable Rank rank, @Since(6) @Nullable Long upTo,
-        @Since(6) @Nullable Purpose purpose) {
+        @Since(6) @Nullable Purpose purpose, @Since(9) @Nullable Long time) {
     /** What sets a need apart from that of a debit which the account's status may refuse. */
     public enum Purpose {
         /** Blocking does not stop it. */
@@ -28,7 +29,7 @@ public record Need(String account, long debit, Exact missing, boolean forced, Co
 
     public Need(String account, long debit, Exact missing, boolean forced, Counters counters, @Nullable HomeView home,
             @Nullable Rank rank) {
-        this(account, debit, missing, forced, counters, home, rank, null, null);
+        this(account, debit, missing, forced, counters, home, rank, null, null, null);
     }
 
     /** Whether a block or payout terms may refuse it. */
@@ -37,6 +38,6 @@ public record Need(String account, long debit, Exact missing, boolean forced, Co
     }
 
     public Need ranked(@Nullable Rank place) {
-        return new Need(account, debit, missing, forced, counters, home, place, upTo, purpose);
+        return new Need(account, debit, missing, forced, counters, home, place, upTo, purpose, time);
     }
 }

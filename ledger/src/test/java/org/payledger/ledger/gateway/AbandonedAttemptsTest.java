@@ -20,7 +20,6 @@ import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Counters;
 import org.payledger.ledger.protocol.Evidence;
 import org.payledger.ledger.protocol.Reply;
-import org.payledger.testkit.KnownIssue;
 
 /** An attempt at a debit may still move rights after another was answered. That must not lower an {@code up_to} payout. */
 final class AbandonedAttemptsTest extends TermsScript {
@@ -111,7 +110,6 @@ final class AbandonedAttemptsTest extends TermsScript {
 
     /** Each rival is granted some of the shop's rights, and spends none. */
     @Test
-    @KnownIssue(symptom = "the payout's failure.*too contended")
     void debitsThatAreRefusedForAnotherLegDoNotStarveThePayout() {
         soldOn(1, 100);
         fund(false, 0);

@@ -164,6 +164,21 @@ final class MovedKeysTest {
         assertThat(isReplayed(key)).isFalse();
     }
 
+    /** An import forgets old keys, though no shard has seen their time pass. */
+    @Test
+    void aKeyThatAnImportForgotIsNewOnceItHasMoved() {
+        String key = paidOn(1);
+        world.pass(40 * DAY);
+        world.reboot(0);
+        world.reboot(1);
+        long now = world.await(world.newGateway().advanceTime(world.date(0)));
+        for (int shard = 0; shard < 2; shard++)
+            world.send(shard, new Command.ForgetKeys(now - LedgerRules.defaults(1).keyLifeMicros()));
+        move(0);
+        move(1);
+        assertThat(isReplayed(key)).isFalse();
+    }
+
     private String olderByTheCalendarThanItsLife() {
         String key = paidOn(1);
         world.age(29 * DAY);

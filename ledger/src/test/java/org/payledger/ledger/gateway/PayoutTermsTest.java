@@ -218,6 +218,53 @@ final class PayoutTermsTest extends TermsScript {
         assertThat(value(payout.finish()).entries().getLast().amount()).isEqualTo(801);
     }
 
+    /** The shop's home hears of the leap from its own clocks, or from another shard's time. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aLeapOfTheClocksReleasesNoSaleAndDelaysNoLaterOne(int leaping) {
+        setTerms(2, 1000, 5);
+        soldOn(0, 400);
+        soldOn(1, 600);
+        world.setDate(leaping, 6 * DAY);
+        world.await(gateway.tick(leaping));
+        assertRefused(payOut(9999));
+        for (int shard = 0; shard < 4; shard++)
+            world.setDate(shard, 6 * DAY);
+        world.restart(0);
+        soldOn(1, 50);
+        assertThat(payable()).containsExactly(1050L, 1050L, 0L, 0L);
+        passDays(2);
+        assertThat(moved(payOut(9999))).isEqualTo(945);
+        passDays(3);
+        assertThat(moved(payOut(9999))).isEqualTo(105);
+    }
+
+    @Test
+    void aShardThatWasDownDuringALeapHearsOfItWithTheHome() {
+        setTerms(2, 0, 0);
+        soldOn(1, 600);
+        for (int shard = 0; shard < 4; shard++)
+            world.setDate(shard, 3 * DAY);
+        world.reboot(3);
+        world.await(gateway.tick(0));
+        move(shop, 3);
+        assertRefused(payOut(9999));
+    }
+
+    @Test
+    void aStopWhoseLengthAnOperatorConfirmsAgesSales() {
+        setTerms(2, 0, 0);
+        soldOn(1, 600);
+        for (int shard = 0; shard < 4; shard++) {
+            world.setDate(shard, 3 * DAY);
+            world.reboot(shard);
+            world.await(gateway.tick(shard));
+        }
+        world.await(gateway.advanceTime(world.date(0)));
+        world.await(gateway.confirmClocks());
+        assertThat(moved(payOut(9999))).isEqualTo(600);
+    }
+
     @Test
     void stricterTermsVoidTheReports() {
         setTerms(0, 1000, 5);

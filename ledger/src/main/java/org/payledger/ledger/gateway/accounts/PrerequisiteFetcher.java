@@ -96,13 +96,16 @@ public final class PrerequisiteFetcher {
                 Objects.requireNonNullElse(grant.earned(), lack.earned()).add(grant.counters().given())));
     }
 
+    /** What debits had taken from an account, and the gateway's time afterwards. */
+    private record FirstSweep(Exact debited, long time) {}
+
     /** One request that has met an obstacle, and what it has learned of each account. */
     private final class Errand {
         private final long since;
         private final BooleanSupplier wanted;
         private final Map<String, HomeView> gatheredFor = new HashMap<>();
         private final Set<String> gatheredTwice = new HashSet<>();
-        private final Map<String, Exact> debitedAtFirstSweep = new HashMap<>();
+        private final Map<String, FirstSweep> firstSweeps = new HashMap<>();
 
         Errand(long since, BooleanSupplier wanted) {
             this.since = since;
@@ -198,16 +201,18 @@ public final class PrerequisiteFetcher {
 
         /**
          * What the home grants after a sweep may go to an attempt at a debit that has had its answer, and then nobody spends it. So
-         * such a grant calls for another sweep. That ends once a rival has really spent something, or steady refunds would starve the debit.
+         * such a grant calls for another sweep. That ends once a rival has really spent something, or the home has granted rights to one
+         * that was undecided after the first sweep. Otherwise steady refunds, or debits that are refused, would starve this one.
          */
         private List<Evidence> leaveToTakeLess(@Nullable SubAccountsView swept) {
             if (swept == null) return List.of();
             HomeView home = swept.home();
-            boolean isAlone = debitedAtFirstSweep.computeIfAbsent(home.id(), _ -> swept.debited())
-                    .equals(swept.debited());
+            FirstSweep first = firstSweeps.putIfAbsent(home.id(), new FirstSweep(swept.debited(), calls.clock()));
+            boolean isAlone = first == null || first.debited.equals(swept.debited());
+            Long since = first != null && isAlone && clusterVersion.getAsInt() >= Calls.VERSION_9 ? first.time : null;
             boolean isKnown = home.home().terms() != null || clusterVersion.getAsInt() >= Calls.VERSION_8;
             return List.of(new Evidence.Swept(home.id(),
-                    isAlone && isKnown ? Evidence.Swept.Granted.by(home.shard(), home.counters()) : null));
+                    isAlone && isKnown ? Evidence.Swept.Granted.by(home.shard(), home.counters()) : null, since));
         }
 
         /**

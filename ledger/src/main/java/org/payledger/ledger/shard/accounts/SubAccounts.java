@@ -66,7 +66,11 @@ public final class SubAccounts {
                 case Evidence.Grant grant -> {
                     if (account != null && !account.isHome()) account.receive(grant.counters());
                 }
-                case Evidence.Unknown _,Evidence.Solvency _,Evidence.Bound _,Evidence.Exhausted _,Evidence.Swept _,Evidence.Sold _,Evidence.Status _,Evidence.PaidAtOpening _,Evidence.Dated _,Evidence.Amended _ ->
+                case Evidence.Swept swept -> {
+                    if (account != null && account.isHome() && swept.since() != null)
+                        postings.rivals.watch(account.id());
+                }
+                case Evidence.Unknown _,Evidence.Solvency _,Evidence.Bound _,Evidence.Exhausted _,Evidence.Sold _,Evidence.Status _,Evidence.PaidAtOpening _,Evidence.Dated _,Evidence.Amended _ ->
                     {
                     }
             }
@@ -146,6 +150,7 @@ public final class SubAccounts {
                             .ranked(need.rank())));
         }
         postings.turns.answered(need);
+        postings.rivals.granted(need);
         Counters counters = link.counters().give(wanted.min(spare));
         book.setLink(home, link.with(counters));
         return new Reply.Provided(new Evidence.Grant(home.id(), counters));
@@ -166,13 +171,15 @@ public final class SubAccounts {
                     List.of(postings.need(home, need.debit(), wanted, false, need.upTo(), null).ranked(need.rank())));
         }
         postings.turns.answered(need);
+        postings.rivals.granted(need);
         Counters counters = link.counters().give(wanted.min(payable));
         book.setLink(home, link.with(counters));
         return new Reply.Provided(new Evidence.Grant(home.id(), counters, swept.earned()));
     }
 
     private boolean mayTakeLess(Command.Ask ask, Account home, Link link) {
-        return ask.need().upTo() != null && postings.isSwept(home, ask.evidence()) && !wasGrantedSinceSweep(ask, link);
+        return ask.need().upTo() != null && postings.isSwept(home, ask.evidence())
+                && (!wasGrantedSinceSweep(ask, link) || postings.rivals.hasRival(home.id(), ask.evidence()));
     }
 
     /** Another attempt at the same debit may then have got what the sweep brought, and have lost it to a third. */

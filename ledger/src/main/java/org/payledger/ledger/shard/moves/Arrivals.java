@@ -26,6 +26,7 @@ import org.payledger.ledger.shard.state.ResendingGate;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.shard.state.Rows;
 import org.payledger.ledger.shard.state.RuleVersion;
+import org.payledger.ledger.shard.time.FalseTime;
 import org.payledger.ledger.shard.time.InheritedGaps;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
@@ -37,6 +38,7 @@ public final class Arrivals {
     private final Header header;
     private final OwnedSlots ownedSlots;
     private final MovingHomes moving;
+    private final FalseTime falseTime;
     private final KeyBook keys;
     private final KeyUses uses;
     private final EarlyNotices early;
@@ -63,6 +65,7 @@ public final class Arrivals {
         intakes = new Intakes(store, ownedSlots, keys, recovery, milestones);
         inherited = new InheritedGaps(store, header);
         arrived = new Rows<>(store, Table.REGISTERS, Rows.Present.class);
+        falseTime = postings.withholding.falseTime;
         moving = new MovingHomes(header, ownedSlots, book, postings);
         registers = new Registers(store);
         resending = new ResendingGate(store, header);
@@ -85,6 +88,12 @@ public final class Arrivals {
         return header.follows(RuleVersion.V0_6) ? intakes.expect(command.move(), command.upTo()) : Reply.LATER;
     }
 
+    /** Whether a page's source has itself forgotten all that this shard has, so that no reservation is lost here. */
+    private boolean hasForgottenAsMuch(Command.Unpack page) {
+        return header.follows(RuleVersion.V0_9) && page.parcels().stream()
+                .anyMatch(parcel -> parcel instanceof Parcel.OfImportedHorizon(long time) && time >= keys.horizon());
+    }
+
     public Reply unpack(Command.Unpack command) {
         Move move = command.move();
         if (!header.follows(RuleVersion.V0_6)) log.note(move, Stage.RECEIVING);
@@ -99,7 +108,8 @@ public final class Arrivals {
                 case Parcel.OfHome home -> moving.promote(home, move.source());
                 case Parcel.OfGaps gaps -> {
                     inherited.take(gaps.gaps());
-                    passed.note(move, keys.horizon());
+                    if (gaps.leaps() != null) falseTime.allowFor(gaps.leaps());
+                    if (!hasForgottenAsMuch(command)) passed.note(move, keys.horizon());
                 }
                 case Parcel.OfImportedHorizon(long time) -> header.ageing.forgetBefore(time);
                 case Parcel.OfPassedReservations(long before) -> passed.note(move, before);
