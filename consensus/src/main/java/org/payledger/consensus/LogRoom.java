@@ -5,18 +5,30 @@ import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** How much old log a node may keep, over all its replicas, for peers that are away. */
+/** The room on a node's disk for what its replicas keep or copy to catch each other up. Its methods may block. */
 @FunctionalInterface
 public interface LogRoom {
-    /** It may block, and may be negative if the disk is short of room. */
+    /** How much old log the node may keep, over all its replicas, for peers that are away. It is negative if the disk is short of room. */
     long mostBytes(long keptBytes) throws IOException;
+
+    default long freeBytes() throws IOException {
+        return Long.MAX_VALUE;
+    }
 
     /** A tenth of the file system that holds a directory, and nothing that would leave less than a tenth free. */
     static LogRoom on(Path directory) {
-        return keptBytes -> {
-            FileStore disk = Files.getFileStore(directory);
-            long tenth = disk.getTotalSpace() / 10;
-            return Math.min(tenth, keptBytes + disk.getUsableSpace() - tenth);
+        return new LogRoom() {
+            @Override
+            public long mostBytes(long keptBytes) throws IOException {
+                FileStore disk = Files.getFileStore(directory);
+                long tenth = disk.getTotalSpace() / 10;
+                return Math.min(tenth, keptBytes + disk.getUsableSpace() - tenth);
+            }
+
+            @Override
+            public long freeBytes() throws IOException {
+                return Files.getFileStore(directory).getUsableSpace();
+            }
         };
     }
 }

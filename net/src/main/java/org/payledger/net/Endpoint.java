@@ -22,7 +22,9 @@ final class Endpoint {
     private static final int BULK_BYTES = 256 << 10;
     private static final long WARNING_MILLIS = 1_000;
     private static final long WARNING_GAP_NANOS = MILLISECONDS.toNanos(WARNING_MILLIS);
-    private static final long MAX_UNSENT_BYTES = 128L << 20;
+    /** All loops together queue about a quarter of the heap at most, and each between these sizes. */
+    private static final long LEAST_UNSENT_BYTES = 16L << 20;
+    private static final long MOST_UNSENT_BYTES = 128L << 20;
     /** A link may always queue this much, so that others' backlogs cannot crowd out its heartbeats. */
     private static final int ASSURED_BYTES = 64 << 10;
     private static final int UNPACED_PEERS = 4;
@@ -38,11 +40,13 @@ final class Endpoint {
     private final Headroom headroom;
     private final boolean packetsAreDear;
     private int peers;
+    private final long mostUnsentBytes;
     private long unsentBytes;
     private long nextWarningNanos;
     private boolean ticking;
 
-    Endpoint(Mesh mesh, int index, Loop loop, long firstId, Duration perPacket) {
+    Endpoint(Mesh mesh, int index, int loops, Loop loop, long firstId, Duration perPacket) {
+        mostUnsentBytes = Math.clamp(Runtime.getRuntime().maxMemory() / 4 / loops, LEAST_UNSENT_BYTES, MOST_UNSENT_BYTES);
         this.mesh = mesh;
         this.index = index;
         this.loop = loop;
@@ -168,7 +172,7 @@ final class Endpoint {
 
     /** Counts bytes that a link wants to queue, unless the loop holds too many. */
     boolean reserve(int bytes, long queuedOnLink) {
-        if (unsentBytes + bytes > MAX_UNSENT_BYTES && queuedOnLink + bytes > ASSURED_BYTES) return false;
+        if (unsentBytes >= mostUnsentBytes && queuedOnLink + bytes > ASSURED_BYTES) return false;
         unsentBytes += bytes;
         return true;
     }

@@ -184,9 +184,14 @@ public final class Download {
         checkpoints.commit(staged, manifest);
     }
 
+    /** Deletes what has arrived. */
+    public void abandon() throws IOException {
+        Disk.deleteTree(staged);
+    }
+
     /** Deletes whatever was kept for a copy. Call it only once the replica has loaded its state and caught up. */
     public void discard() throws IOException {
-        Disk.deleteTree(staged);
+        abandon();
         Disk.deleteTree(leftovers);
     }
 

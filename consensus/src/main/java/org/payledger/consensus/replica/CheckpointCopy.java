@@ -1,5 +1,6 @@
 package org.payledger.consensus.replica;
 
+import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +31,7 @@ final class CheckpointCopy implements Transfer.Owner {
     private static final Logger LOG = LoggerFactory.getLogger(CheckpointCopy.class);
     private static final long NOTICE_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final int MOST_FRUITLESS = 3;
+    private static final long FULL_BYTES = 4 << 20;
 
     private final Site site;
     private final Jobs jobs;
@@ -38,6 +40,7 @@ final class CheckpointCopy implements Transfer.Owner {
     private final Checkpointer checkpointer;
     private final Applier<?> applier;
     private final StateMachine<?> machine;
+    private final Damage damage;
     private final Download download;
     private Manifest manifest = Manifest.NONE;
     private Download.Source source;
@@ -52,7 +55,8 @@ final class CheckpointCopy implements Transfer.Owner {
     private boolean tidy;
 
     CheckpointCopy(Site site, Jobs jobs, Raft raft, Lineage lineage, Checkpointer checkpointer, Applier<?> applier,
-            StateMachine<?> machine) {
+            StateMachine<?> machine, Damage damage) {
+        this.damage = damage;
         this.applier = applier;
         this.machine = machine;
         this.site = site;
@@ -62,10 +66,18 @@ final class CheckpointCopy implements Transfer.Owner {
         this.checkpointer = checkpointer;
         source = new Download.Source(Raft.NOBODY, lineage, Position.START);
         download = new Download(site.directory().checkpoints(), site.directory().leftovers());
+        jobs.drained().thenRun(() -> site.copies().release(site.group()));
+    }
+
+    /** Gives up an unfinished copy if the disk is full, since the replica could not even start beside it. It blocks. */
+    static void makeRoom(Site site) throws IOException {
+        if (site.options().logRoom().freeBytes() < FULL_BYTES)
+            new Download(site.directory().checkpoints(), site.directory().leftovers()).abandon();
     }
 
     /** Starts a copy if one is wanted. Once the replica has caught up, deletes what was kept for one. */
     void tend(boolean caughtUp) {
+        if (caughtUp || copying) damage.shortage = null;
         if (raft.wantedCheckpoint() != null && checkpointer.acquire()) {
             tidy = false;
             jobs.offload(Loop.Workers.BACKGROUND, download::interrupted, this::begin);
@@ -98,6 +110,24 @@ final class CheckpointCopy implements Transfer.Owner {
         acceptedFiles = download.acceptedFiles();
         copying = false;
         site.loop().schedule(site.timing().timeout(), checkpointer::release);
+    }
+
+    @Override
+    public void began() {
+        copying = true;
+    }
+
+    /** Another copy may leave room when it ends. If not, this replica's own state makes way, once that is known to be safe. */
+    @Override
+    public void lacksRoom(long bytes) {
+        // Without a hash that settles it, only that state can show that the group has lost none of this replica's entries.
+        boolean isSuperseded = raft.log().last().index() == 0 || manifest.continues(raft.log());
+        Manifest own = checkpointer.latest();
+        jobs.offload(Loop.Workers.BACKGROUND, () -> site.directory().bytesOfState(own), stateBytes -> {
+            damage.shortage = new Damage.Shortage(Transfer.Owner.shortage(bytes),
+                    isSuperseded && stateBytes >= bytes && site.copies().isIdle());
+            site.loop().schedule(NOTICE_NANOS, checkpointer::release);
+        });
     }
 
     private boolean isOffered() {
@@ -144,7 +174,6 @@ final class CheckpointCopy implements Transfer.Owner {
                 return;
             }
             manifest = offered;
-            copying = true;
             tellMembers();
 
             Manifest own = checkpointer.latest();

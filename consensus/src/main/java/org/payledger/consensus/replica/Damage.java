@@ -9,7 +9,16 @@ import org.payledger.storage.files.UnreadableFile;
 
 /** What is known to be wrong with the files of a replica that runs on in spite of it, until it can be rebuilt. */
 final class Damage {
+    /**
+     * The disk has no room for the copy that the replica needs.
+     *
+     * @param isCurable whether giving up the replica's outdated state would make room, and lose nothing
+     */
+    record Shortage(String problem, boolean isCurable) {}
+
     final FailedRead failedRead;
+    @Nullable
+    Shortage shortage;
     /** In the log or a manifest. A later checkpoint may leave it behind, so each check replaces it. */
     @Nullable
     String ofLog;
@@ -38,6 +47,10 @@ final class Damage {
         return ofLog != null || ofState != null || failedRead.lasts();
     }
 
+    boolean stateMustMakeRoom() {
+        return shortage != null && shortage.isCurable;
+    }
+
     /** Whether anything is wrong, even if it may pass. */
     boolean isSuspected() {
         return ofLog != null || ofState != null || failedRead.isOpen();
@@ -48,10 +61,11 @@ final class Damage {
     String problem() {
         return Stream.of(ofState, ofLog, failedRead.problem()).filter(Objects::nonNull).findFirst()
                 .map(what -> what + "; it goes on until a peer with sound files, or the archive, can rebuild it")
-                .orElse(null);
+                .orElse(shortage == null ? null : shortage.problem);
     }
 
     void clear() {
+        shortage = null;
         ofLog = null;
         ofState = null;
         failedRead.forget();

@@ -21,7 +21,7 @@ final class KeptLog {
     /**
      * Somebody lacks the entries after an index.
      *
-     * @param assuredBytes how much is kept for it, however little room there is
+     * @param assuredBytes how much is kept for it, even beyond the node's room
      * @param ofPeer whether it may also use the node's room
      */
     private record Want(long after, long assuredBytes, boolean ofPeer) {}
@@ -111,10 +111,12 @@ final class KeptLog {
     }
 
     private void tidy(Position base, List<Want> wants) throws IOException {
-        long roomBytes = wants.stream().anyMatch(Want::ofPeer) ? site.room().mostBytesFor(site.group()) : 0;
+        boolean hasPeers = wants.stream().anyMatch(Want::ofPeer);
+        long roomBytes = hasPeers ? site.room().mostBytesFor(site.group()) : 0;
+        long utmostBytes = hasPeers ? site.room().utmostBytesFor(site.group()) : 0;
         long keptAfter = Long.MAX_VALUE;
         for (Want want : wants) {
-            long mostBytes = Math.max(want.assuredBytes, want.ofPeer ? roomBytes : 0);
+            long mostBytes = want.ofPeer ? Math.max(Math.min(want.assuredBytes, utmostBytes), roomBytes) : want.assuredBytes;
             if (want.after < Math.min(keptAfter, base.index()) && disk.bytesKeptAfter(want.after) < mostBytes)
                 keptAfter = want.after;
         }

@@ -27,6 +27,7 @@ public final class NodeConsensus implements Consensus {
     private final Loops loops;
     private final Roster roster;
     private final SharedRoom room;
+    private final CopyBudget copies = new CopyBudget(TransferWindow.MOST_BYTES);
     private final Map<Integer, LocalReplica<?>> replicas = new ConcurrentHashMap<>();
     private final Map<Integer, DiskFreshnessMarker> freshnessMarkers = new ConcurrentHashMap<>();
 
@@ -99,7 +100,7 @@ public final class NodeConsensus implements Consensus {
                 _ -> new DiskFreshnessMarker(options.witnessDirectory().resolve("group-" + group), options.bootId()));
         return new Site(group, options, network, loops.ofShard(group), loops.all().size(), freshnessMarker, peers,
                 roster,
-                room);
+                room, copies);
     }
 
     private static CompletableFuture<Void> onLoop(Site site, Supplier<CompletableFuture<Boolean>> action) {

@@ -46,7 +46,8 @@ record Opening(Site site, long nonce, int generation, long nowMicros, long start
         /** The replica has no files, and a force request to begin its group from nothing. */
         record Begin(ForceRequest forceRequest) implements Plan {}
 
-        record Renew(Lineage lineage) implements Plan {}
+        /** @param keepsState false if the old state must make room for the copy */
+        record Renew(Lineage lineage, boolean keepsState) implements Plan {}
 
         /** The replica has no entry, and is wanted in another lineage than its own. */
         record Join(Lineage lineage) implements Plan {}
@@ -98,9 +99,10 @@ record Opening(Site site, long nonce, int generation, long nowMicros, long start
             else
                 directory.delete();
             directory.renew(site.self(), lineage, nonce);
-        } else if (plan instanceof Plan.Renew(Lineage lineage)) {
+        } else if (plan instanceof Plan.Renew(Lineage lineage, boolean keepsState)) {
             LOG.info("Group {} starts afresh on this node", site.group());
             directory.renew(site.self(), lineage, nonce);
+            if (!keepsState) directory.deleteOldStates();
         } else if (plan instanceof Plan.Begin) {
             directory.renew(site.self(), directory.lineage(), nonce);
         }

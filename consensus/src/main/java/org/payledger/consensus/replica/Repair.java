@@ -60,7 +60,8 @@ final class Repair {
             return;
         }
         if (!damage.isKnown() || run.raft.leader() != site.self() || run.serving() != null) hopefulAt = now;
-        if (!damage.isKnown() || run.raft.leader() == Raft.NOBODY) return;
+        boolean mustMakeRoom = damage.stateMustMakeRoom() && run.raft.wantedCheckpoint() != null;
+        if (!(damage.isKnown() || mustMakeRoom) || run.raft.leader() == Raft.NOBODY) return;
         if (run.raft.leader() != site.self()) {
             ask(run.raft.leader(), new Request.Excuse(true, run.lineage), () -> {
                 // The damaged file may have gone meanwhile.
@@ -153,7 +154,7 @@ final class Repair {
         if (lost == null || !(fromLeader || message instanceof Message.VoteRequest)) return;
         // Replicas that were given up must not come to lead again by its vote.
         if (own.overrules(theirs)) return;
-        Plan afresh = theirs.overrules(own) ? new Plan.SetAside(theirs, false) : new Plan.Renew(theirs);
+        Plan afresh = theirs.overrules(own) ? new Plan.SetAside(theirs, false) : new Plan.Renew(theirs, true);
         if (message instanceof Message.VoteRequest request && !request.binding()) {
             site.send(from, theirs, new Message.Vote(0, request.ballot(), new Voice(Trust.DAMAGED, 0), true, null));
         } else if (lost == Halt.Remedy.FILL) {
@@ -190,7 +191,7 @@ final class Repair {
             List<Answer> answers = asked.stream().map(CompletableFuture::resultNow).toList();
             if (answers.contains(Answer.NOT_YET)) promisedUntil = clock.advance() + PROMISE_NANOS;
             if (answers.contains(Answer.AGREED)) {
-                open.accept(new Plan.Renew(lineage));
+                open.accept(new Plan.Renew(lineage, !damage.stateMustMakeRoom()));
             } else if (answers.isEmpty() || (clock.advance() >= until && !answers.contains(Answer.NOT_YET))) {
                 open.accept(new Plan.Retry());
             } else {

@@ -18,6 +18,7 @@ import org.payledger.consensus.ForceRequest;
 import org.payledger.consensus.SetAside;
 import org.payledger.consensus.checkpoint.Checkpoints;
 import org.payledger.consensus.checkpoint.Manifest;
+import org.payledger.consensus.checkpoint.StoredFile;
 import org.payledger.consensus.core.Entry;
 import org.payledger.consensus.core.HardState;
 import org.payledger.consensus.core.Lineage;
@@ -153,6 +154,25 @@ public final class ReplicaDirectory {
 
         Log.create(log(), new Change.Start(logId, node, new HardState(lineage, 0, HardState.NO_BALLOT, true), 1),
                 List.of());
+    }
+
+    /** About how much room a replica with this checkpoint would gain if it were renewed, and its old states were deleted. */
+    long bytesOfState(Manifest own) throws IOException {
+        long bytes = own.files().stream().mapToLong(StoredFile::bytes).sum();
+        for (Path old : oldStates())
+            bytes += Disk.bytesUnder(old);
+        return bytes;
+    }
+
+    /** Deletes what it keeps from before it was renewed. The logs stay, since they show that it once held entries. */
+    void deleteOldStates() throws IOException {
+        for (Path old : oldStates())
+            Disk.deleteTree(old);
+    }
+
+    private List<Path> oldStates() throws IOException {
+        if (Files.notExists(leftovers())) return List.of();
+        return Disk.list(leftovers()).stream().filter(left -> !left.getFileName().toString().startsWith(LOG)).toList();
     }
 
     /**

@@ -35,6 +35,7 @@ record ReplicaFiles(Log log, Manifest checkpoint) implements Closeable {
     static ReplicaFiles open(Site site) throws IOException {
         ReplicaDirectory directory = site.directory();
         if (!directory.hasLog()) throw new Halt(Halt.Remedy.FILL, "its disk is empty");
+        CheckpointCopy.makeRoom(site);
         directory.syncNames();
         var earlier = new EarlierFiles();
         Log log = openLog(site, earlier);

@@ -135,6 +135,7 @@ final class Rescue {
         }
 
         private void ended(Halt why) {
+            site.copies().release(site.group());
             LOG.info("Group {} has ended its copy of the state of node {}: {}", site.group(), source, why.reason());
             pauseNanos = Math.min(2 * pauseNanos, LONGEST_PAUSE_NANOS);
             dueAt = site.loop().nanoTime() + pauseNanos;

@@ -85,7 +85,7 @@ final class Run<A> {
         checkpointer = new Checkpointer(site, jobs, raft, files, applier, machine, damage);
         loads = new Loads(site, jobs, disk, damage, checkpointer::leaveBehind);
         selfCheck = new SelfCheck(site, jobs, log, disk, checkpointer, damage);
-        copy = new CheckpointCopy(site, jobs, raft, lineage, checkpointer, applier, machine);
+        copy = new CheckpointCopy(site, jobs, raft, lineage, checkpointer, applier, machine, damage);
         soleVoter = new SoleVoter(site);
         lookout = new Lookout(site, jobs, log.last().isFounding());
         abstention = new Abstention(site, raft, Lookout.historyOf(lineage), this::handle);

@@ -23,7 +23,16 @@ final class SharedRoom {
 
     /** The most that a group may keep. It blocks. */
     long mostBytesFor(int group) throws IOException {
-        long all = keptBytes.values().stream().mapToLong(Long::longValue).sum();
+        long all = allBytes();
         return room.mostBytes(all) - (all - keptBytes.getOrDefault(group, 0L));
+    }
+
+    /** The most that it may keep even for a peer that is copying: the node's old log never takes more than it leaves free. It blocks. */
+    long utmostBytesFor(int group) throws IOException {
+        return keptBytes.getOrDefault(group, 0L) + (room.freeBytes() - allBytes()) / 2;
+    }
+
+    private long allBytes() {
+        return keptBytes.values().stream().mapToLong(Long::longValue).sum();
     }
 }

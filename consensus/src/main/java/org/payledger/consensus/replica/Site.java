@@ -21,12 +21,12 @@ import org.payledger.runtime.Loop;
 /** What stays the same from one run of a replica to the next. */
 record Site(int group, ConsensusOptions options, Network network, Loop loop, int cores,
         DiskFreshnessMarker freshnessMarker,
-        Supplier<? extends Collection<Integer>> hint, Roster roster, SharedRoom room, Timing timing,
+        Supplier<? extends Collection<Integer>> hint, Roster roster, SharedRoom room, CopyBudget copies, Timing timing,
         ReplicaDirectory directory, WriteTotals written) {
     Site(int group, ConsensusOptions options, Network network, Loop loop, int cores,
             DiskFreshnessMarker freshnessMarker,
-            Supplier<? extends Collection<Integer>> hint, Roster roster, SharedRoom room) {
-        this(group, options, network, loop, cores, freshnessMarker, hint, roster, room,
+            Supplier<? extends Collection<Integer>> hint, Roster roster, SharedRoom room, CopyBudget copies) {
+        this(group, options, network, loop, cores, freshnessMarker, hint, roster, room, copies,
                 new Timing(options.electionTimeout().toNanos(), options.deactivateAfter().toNanos(),
                         roster::betterHeirs),
                 new ReplicaDirectory(options.directory(), group), new WriteTotals());

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.StateMachine;
@@ -24,15 +25,27 @@ import org.payledger.storage.lsm.CheckpointFiles;
  * manifest and by the state machine, since rot that the sender has not noticed must not take the place of this replica's own files.
  */
 final class Transfer {
-    /** One of the last two methods is called once, when no worker is busy for the transfer. */
+    /** One of the last three methods is called once, when no worker is busy for the transfer. */
     interface Owner {
         String UNWANTED = "it is no longer wanted";
 
         boolean isWanted();
 
+        /** There is room, and files are being fetched. */
+        default void began() {}
+
         void succeeded();
 
         void failed(String why);
+
+        /** The disk would need so many more bytes, and nothing has been fetched. */
+        default void lacksRoom(long bytes) {
+            failed(shortage(bytes));
+        }
+
+        static String shortage(long bytes) {
+            return "its disk lacks room for a copy of a peer's state, by " + Math.ceilDiv(bytes, 1_000_000) + " MB";
+        }
     }
 
     private record Chunk(int file, long offset, int length, CompletableFuture<byte[]> bytes) {}
@@ -43,6 +56,8 @@ final class Transfer {
     /** Small files are checked and noted together, up to this size. */
     private static final long CHECK_BYTES = 64 << 20;
     private static final int MOST_CHUNKS = 128;
+    /** How often a transfer looks whether the node's others have left it some of the {@link CopyBudget}. */
+    private static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private final Site site;
     private final Jobs jobs;
@@ -57,6 +72,7 @@ final class Transfer {
     private final ArrayDeque<Unchecked> unchecked = new ArrayDeque<>();
     /** Where the next chunk of the first missing file begins. */
     private long offset;
+    private long lackingBytes;
     private int missingIndexes;
     private boolean paused;
     private boolean writing;
@@ -89,7 +105,16 @@ final class Transfer {
         missingIndexes = (int) missing.stream().filter(this::isIndex).count();
         // Only the first file can go on where it stopped, since all arrive under one name.
         if (!missing.isEmpty()) offset = download.bytesOf(file(missing.getFirst()));
-        advance();
+        lackingBytes = missing.stream().mapToLong(number -> file(number).bytes()).sum() - offset;
+        jobs.offload(Loop.Workers.BACKGROUND, site.options().logRoom()::freeBytes, freeBytes -> {
+            long shortBytes = site.copies().reserve(site.group(), source, lackingBytes, freeBytes);
+            if (shortBytes > 0) {
+                owner.lacksRoom(shortBytes);
+                return;
+            }
+            owner.began();
+            advance();
+        });
     }
 
     private void advance() {
@@ -102,6 +127,7 @@ final class Transfer {
         }
         if (writing || checking || (failure == null && !(missing.isEmpty() && asked.isEmpty()))) return;
         ended = true;
+        site.copies().release(site.group());
         if (failure == null) owner.succeeded();
         else
             owner.failed(failure);
@@ -110,7 +136,10 @@ final class Transfer {
     private void askMore() {
         while (!missing.isEmpty() && !paused && asked.size() < MOST_CHUNKS && window.hasRoom()) {
             long askedAt = site.loop().nanoTime();
-            long waitNanos = window.waitNanos(askedAt);
+            boolean mayAsk = site.copies().mayAsk(source);
+            // Its own answers will wake it.
+            if (!mayAsk && window.outstandingBytes() > 0) return;
+            long waitNanos = mayAsk ? window.waitNanos(askedAt) : TURN_NANOS;
             if (waitNanos > 0) {
                 paused = true;
                 site.loop().schedule(waitNanos, () -> jobs.guard(() -> {
@@ -124,6 +153,7 @@ final class Transfer {
             Chunk chunk = new Chunk(number, offset, length, ask(Request.Part.RANGE, number, offset, length));
             asked.add(chunk);
             window.asked(length, askedAt);
+            noteUse();
             offset += length;
             if (isLast(chunk)) {
                 missing.removeFirst();
@@ -135,6 +165,10 @@ final class Transfer {
                 advance();
             }));
         }
+    }
+
+    private void noteUse() {
+        site.copies().note(site.group(), source, window.outstandingBytes(), lackingBytes);
     }
 
     private void write() {
@@ -156,7 +190,10 @@ final class Transfer {
             if (completes) download.finish(file(number));
         }, () -> {
             writing = false;
-            window.written(chunks.stream().mapToLong(Chunk::length).sum(), site.loop().nanoTime());
+            long bytes = chunks.stream().mapToLong(Chunk::length).sum();
+            window.written(bytes, site.loop().nanoTime());
+            lackingBytes -= bytes;
+            noteUse();
             if (completes && isIndex(number)) {
                 missingIndexes--;
                 unchecked.addFirst(new Unchecked(number, true));

@@ -11,7 +11,8 @@ final class TransferWindow {
     private record Written(long bytes, long atNanos) {}
 
     private static final long LEAST_BYTES = 4 << 20;
-    private static final long MOST_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 16, LEAST_BYTES, 32 << 20);
+    /** This also bounds all of a node's transfers together. */
+    static final long MOST_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 16, LEAST_BYTES, 32 << 20);
     /** For each core, up to eight. It leaves the sender most of its processor and disk for payments. */
     private static final long BYTES_PER_SECOND = 128L << 20;
     /** For the disk's share of the time. The pace may also catch up by this much. */
@@ -27,6 +28,10 @@ final class TransferWindow {
     TransferWindow(int cores, long now) {
         bytesPerSecond = BYTES_PER_SECOND * Math.min(8, cores);
         nextAt = now;
+    }
+
+    long outstandingBytes() {
+        return outstandingBytes;
     }
 
     boolean hasRoom() {

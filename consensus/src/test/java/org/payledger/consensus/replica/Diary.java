@@ -50,6 +50,8 @@ final class Diary implements StateMachine<Diary.Receipt> {
     Supplier<CompletableFuture<?>> afterWriting = () -> CompletableFuture.completedFuture(null);
     Runnable wake = () -> {};
     int restores;
+    /** Spaces that follow each line in a checkpoint's files. */
+    String padding = "";
     final List<String> verified = new ArrayList<>();
     long readingNanos;
     /** The indexes of the entries that it has been told to expect. */
@@ -97,7 +99,7 @@ final class Diary implements StateMachine<Diary.Receipt> {
             List<String> found = read(file);
             if (file.endsWith("index")) index = Long.parseLong(found.getFirst());
             else
-                found.forEach(this::add);
+                found.forEach(line -> add(line.strip()));
         }
         return index;
     }
@@ -118,7 +120,7 @@ final class Diary implements StateMachine<Diary.Receipt> {
         String line = lines.getLast();
         return checkpoint -> {
             Path file = checkpoint.resolve(nameOfFile(last - last % LINES_PER_FILE));
-            return Files.exists(file) && read(file).indexOf(line) == last % LINES_PER_FILE;
+            return Files.exists(file) && read(file).stream().map(String::strip).toList().indexOf(line) == last % LINES_PER_FILE;
         };
     }
 
@@ -159,7 +161,8 @@ final class Diary implements StateMachine<Diary.Receipt> {
             Files.createDirectories(directory);
             for (int from = 0; from < captured.size(); from += LINES_PER_FILE) {
                 write(directory.resolve(nameOfFile(from)),
-                        captured.subList(from, Math.min(captured.size(), from + LINES_PER_FILE)));
+                        captured.subList(from, Math.min(captured.size(), from + LINES_PER_FILE)).stream()
+                                .map(line -> line + padding).toList());
             }
             write(directory.resolve("index"), List.of(Long.toString(index)));
             return true;

@@ -21,6 +21,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Consensus;
 import org.payledger.consensus.ConsensusOptions;
 import org.payledger.consensus.ForceRequest;
+import org.payledger.consensus.LogRoom;
 import org.payledger.consensus.Replica;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.consensus.ReplicaStatus.Phase;
@@ -128,7 +130,7 @@ final class Group {
     final List<Integer> bystanders = new ArrayList<>();
     /** The nodes that know of a node that the others do not. */
     final Set<Integer> betterInformed = new TreeSet<>();
-    /** The nodes whose files a test has damaged. Any other that finds damage has lost a write. */
+    /** The nodes whose files a test has damaged, or whose disks it has filled. Any other that finds damage has lost a write. */
     final Set<Integer> hurt = new TreeSet<>();
     Predicate<Letter> lost = _ -> false;
     boolean hintIsCertain;
@@ -138,6 +140,10 @@ final class Group {
     long checkpointLogBytes = 1 << 20;
     /** How much old log each node may keep for peers that are away. */
     long logRoomBytes;
+    /** The room on each node's disk. */
+    IntToLongFunction freeBytes = _ -> Long.MAX_VALUE;
+    /** If it is positive, the lines in a checkpoint's files are about this long, and no two nodes have equal files. */
+    int storedLineBytes;
     boolean thrifty;
     /** How many followers are to apply each entry as soon as they may. */
     int hastened;
@@ -211,6 +217,7 @@ final class Group {
         await(prepare.apply(consensus));
         var diary = new Diary(process.loops().ofShard(NUMBER), applied -> observe(() -> history(node).applied(applied)),
                 status -> observe(() -> judge(node, status)));
+        if (storedLineBytes > 0) diary.padding = " ".repeat(storedLineBytes + node);
         var replica = (LocalReplica<Diary.Receipt>) consensus.create(NUMBER, () -> hint, diary);
         consensus.start(replica);
         nodes.put(node, new Node(process, consensus, replica, diary));
@@ -220,9 +227,20 @@ final class Group {
         Machine machine = machine(node);
         SimulatedProcess process = machine.start(1 + node % 2);
         Loop loop = process.loops().ofShard(NUMBER);
+        var room = new LogRoom() {
+            @Override
+            public long mostBytes(long keptBytes) {
+                return logRoomBytes;
+            }
+
+            @Override
+            public long freeBytes() {
+                return freeBytes.applyAsLong(node);
+            }
+        };
         var options = new ConsensusOptions(data(node), machine.memory().root().resolve("witness"), TIMEOUT,
                 deactivateAfter,
-                checkpointLogBytes, _ -> logRoomBytes, thrifty, Long.toString(machine.bootId()), loop.nanoTime());
+                checkpointLogBytes, room, thrifty, Long.toString(machine.bootId()), loop.nanoTime());
         return Consensus.start(options, new UnrulyNetwork(process.network(), loop, this),
                 process.loops(), new RosterOf(node));
     }
@@ -389,6 +407,7 @@ final class Group {
         String problem = String.valueOf(status.problem());
         boolean expected = Stream.of("disk failed", "has hung", "planted", "was closed", "holds the data of")
                 .anyMatch(problem::contains);
+        expected |= problem.contains("lacks room") && hurt.contains(node);
         if (problem.contains("is damaged")) require(hurt.contains(node), "No damage without a fault (" + problem + ")");
         else if (status.phase() == Phase.HALTED) require(expected, "No halt without a fault (" + problem + ")");
     }

@@ -171,6 +171,14 @@ public final class Disk {
         return files.stream().sorted().toList();
     }
 
+    /** The size of the files at any depth, or 0 if the directory does not exist. */
+    public static long bytesUnder(Path root) throws IOException {
+        long bytes = 0;
+        for (Path file : Files.exists(root) ? filesUnder(root) : List.<Path>of())
+            bytes += Files.size(file);
+        return bytes;
+    }
+
     /** Deletes a file, or a directory with all that it holds, if it exists. */
     public static void deleteTree(Path root) throws IOException {
         if (!Files.exists(root)) return;
