@@ -1,8 +1,7 @@
 package org.payledger.consensus;
 
+import java.io.File;
 import java.io.IOException;
-import java.nio.file.FileStore;
-import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** The room on a node's disk for what its replicas keep or copy to catch each other up. Its methods may block. */
@@ -17,17 +16,18 @@ public interface LogRoom {
 
     /** A tenth of the file system that holds a directory, and nothing that would leave less than a tenth free. */
     static LogRoom on(Path directory) {
+        // A FileStore would look for the mount point, which a chroot may hide.
+        File disk = directory.toFile();
         return new LogRoom() {
             @Override
-            public long mostBytes(long keptBytes) throws IOException {
-                FileStore disk = Files.getFileStore(directory);
+            public long mostBytes(long keptBytes) {
                 long tenth = disk.getTotalSpace() / 10;
                 return Math.min(tenth, keptBytes + disk.getUsableSpace() - tenth);
             }
 
             @Override
-            public long freeBytes() throws IOException {
-                return Files.getFileStore(directory).getUsableSpace();
+            public long freeBytes() {
+                return disk.getUsableSpace();
             }
         };
     }
