@@ -47,7 +47,9 @@ final class Attendance {
     private boolean isMissing(int node, Membership members) {
         if (!members.isActive(node)) return true;
         long absence = raft.timing.absence();
-        return leader.isSilent(node, absence) && !raft.hasHeardWithin(node, absence)
+        // A new leader first gives the voter time to answer it.
+        return raft.silences.nanosOf(node, raft.now) >= absence
+                && leader.isSilent(node, Math.min(absence, raft.timing.solitude())) && !raft.hasHeardWithin(node, absence)
                 && raft.now - noticedAt.getOrDefault(node, -absence) >= absence;
     }
 }

@@ -46,6 +46,7 @@ final class Follower implements Role {
 
     void append(Message.Append append) {
         hear(append.round(), append.prompt());
+        if (append.holdings() != null) raft.silences.learn(append.silences(), raft.now);
         leaderCommit = Math.max(leaderCommit, append.commit());
         if (append.synced() != null) leaderSynced = Math.max(leaderSynced, append.synced());
         if (append.spread() != null) spread = Math.max(spread, append.spread());

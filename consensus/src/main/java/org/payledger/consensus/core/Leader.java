@@ -394,9 +394,12 @@ public final class Leader implements Role {
 
     private void noteHoldings() {
         raft.holdings.note(raft.self, Math.min(log.synced(), log.commit()));
+        raft.silences.note(raft.self, raft.now, true);
         for (Progress follower : followers.values()) {
             raft.holdings.note(follower.node, Math.min(follower.match, log.commit()));
             follower.lacksHoldings = true;
+            raft.silences.note(follower.node, follower.isCopying() ? raft.now : follower.heardAt,
+                    follower.heardAt > electedAt);
         }
     }
 

@@ -21,6 +21,9 @@ public sealed interface Message {
     /** A member has synced the log up to an index that is committed. */
     record Held(int node, long index) {}
 
+    /** No leader has heard a voter for so long. */
+    record Silent(int node, long nanos) {}
+
     /**
      * Entries from a leader. With none it is a heartbeat.
      *
@@ -28,14 +31,16 @@ public sealed interface Message {
      * @param prompt whether a read waits for the answer, which otherwise leaves when a write ends, or with the follower's next tick
      * @param synced how far the leader has synced its log. It says so only if it and the receiver, while that is sure, are a quorum
      * @param spread the last entry that is {@linkplain Quorum#isSpread spread}, and so may be applied before its commit is recorded
+     * @param silences the leader's {@link Silences}, which come with its holdings
      */
     @Tag(1)
     record Append(long term, long round, boolean prompt, long commit, Position previous,
             List<Entry> entries, @Since(value = 5, ignorable = true) @Nullable List<Held> holdings,
             @Since(value = 6, ignorable = true) @Nullable Long synced,
-            @Since(value = Shortcut.VERSION, ignorable = true) @Nullable Long spread) implements Message {
+            @Since(value = Shortcut.VERSION, ignorable = true) @Nullable Long spread,
+            @Since(value = 9, ignorable = true) @Nullable List<Silent> silences) implements Message {
         public Append(long term, long round, boolean prompt, long commit, Position previous, List<Entry> entries) {
-            this(term, round, prompt, commit, previous, entries, null, null, null);
+            this(term, round, prompt, commit, previous, entries, null, null, null, null);
         }
     }
 

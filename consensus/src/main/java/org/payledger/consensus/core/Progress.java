@@ -240,7 +240,8 @@ final class Progress {
         // A follower takes a commit only as far as the entries that it has been sent.
         released = Math.min(releasable, next - 1 + entries.size());
         return new Message.Append(raft.term(), inRound, prompt, leader.toldCommit(), previous, entries, holdings,
-                releasable > log.commit() ? releasable : null, leader.spread() > 0 ? leader.spread() : null);
+                releasable > log.commit() ? releasable : null, leader.spread() > 0 ? leader.spread() : null,
+                holdings == null ? null : raft.silences.over(raft.timing.timeout(), log.members(), raft.now));
     }
 
     /** The last entry that is committed, or will be once this follower has synced it. */

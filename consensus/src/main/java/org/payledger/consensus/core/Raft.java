@@ -36,6 +36,7 @@ public final class Raft {
     final Settings settings;
     final RaftLog log;
     final Holdings holdings = new Holdings();
+    final Silences silences = new Silences();
     long now;
     long applied;
     /** How long its latest writes have taken. */

@@ -69,7 +69,7 @@ class EarlyCommitTest {
         Position last = group.raft(B).log.last();
         group.deliver(
                 new ScriptedGroup.Letter(C, B,
-                        new Message.Append(9, 1, false, entry - 1, last, List.of(), null, entry, null)));
+                        new Message.Append(9, 1, false, entry - 1, last, List.of(), null, entry, null, null)));
         group.sync(B);
         assertThat(group.raft(B).log.commit()).isLessThan(entry);
     }

@@ -64,6 +64,23 @@ class DeactivationTest {
     }
 
     @Test
+    void aVotersSilenceCountsOnAcrossChangesOfLeader() {
+        group.kill(absent);
+        group.runFor(4_000);
+        group.await(group.replica(leader).transferLeadership(follower));
+        group.runFor(4_000);
+        group.await(group.replica(follower).transferLeadership(leader));
+        group.runFor(1_000);
+        assertThat(group.status(leader).deactivated()).isEmpty();
+        group.runFor(2_500);
+
+        group.losePower(follower);
+        group.start(follower);
+
+        group.write(1);
+    }
+
+    @Test
     void standingOutlivesACheckpointAndARestart() {
         group.kill(absent);
         awaitAway(absent);
