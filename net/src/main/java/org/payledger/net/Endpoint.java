@@ -46,7 +46,8 @@ final class Endpoint {
     private boolean ticking;
 
     Endpoint(Mesh mesh, int index, int loops, Loop loop, long firstId, Duration perPacket) {
-        mostUnsentBytes = Math.clamp(Runtime.getRuntime().maxMemory() / 4 / loops, LEAST_UNSENT_BYTES, MOST_UNSENT_BYTES);
+        mostUnsentBytes = Math.clamp(Runtime.getRuntime().maxMemory() / 4 / loops, LEAST_UNSENT_BYTES,
+                MOST_UNSENT_BYTES);
         this.mesh = mesh;
         this.index = index;
         this.loop = loop;

@@ -31,7 +31,9 @@ public final class Mesh implements Network, Sockets.Acceptor {
         this.sockets = sockets;
         this.grid = grid;
         endpoints = IntStream.range(0, loops.all().size())
-                .mapToObj(index -> new Endpoint(this, index, loops.all().size(), loops.all().get(index), process, perPacket)).toList();
+                .mapToObj(index -> new Endpoint(this, index, loops.all().size(), loops.all().get(index), process,
+                        perPacket))
+                .toList();
         serve(Service.INQUIRY, (_, ids, responder) -> responder.reply(routedRequests.declareLost(ids)));
         serve(Service.SUSPICION, (_, warning, responder) -> {
             endpoints.forEach(endpoint -> endpoint.loop().enter(() -> endpoint.heedWarning(warning)));

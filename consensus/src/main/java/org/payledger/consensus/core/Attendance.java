@@ -49,7 +49,8 @@ final class Attendance {
         long absence = raft.timing.absence();
         // A new leader first gives the voter time to answer it.
         return raft.silences.nanosOf(node, raft.now) >= absence
-                && leader.isSilent(node, Math.min(absence, raft.timing.solitude())) && !raft.hasHeardWithin(node, absence)
+                && leader.isSilent(node, Math.min(absence, raft.timing.solitude()))
+                && !raft.hasHeardWithin(node, absence)
                 && raft.now - noticedAt.getOrDefault(node, -absence) >= absence;
     }
 }

@@ -116,7 +116,9 @@ final class KeptLog {
         long utmostBytes = hasPeers ? site.room().utmostBytesFor(site.group()) : 0;
         long keptAfter = Long.MAX_VALUE;
         for (Want want : wants) {
-            long mostBytes = want.ofPeer ? Math.max(Math.min(want.assuredBytes, utmostBytes), roomBytes) : want.assuredBytes;
+            long mostBytes = want.ofPeer
+                    ? Math.max(Math.min(want.assuredBytes, utmostBytes), roomBytes)
+                    : want.assuredBytes;
             if (want.after < Math.min(keptAfter, base.index()) && disk.bytesKeptAfter(want.after) < mostBytes)
                 keptAfter = want.after;
         }

@@ -65,7 +65,9 @@ final class StatusBoard {
     void show(ReplicaStatus shown) {
         ReplicaStatus before = status;
         damaged = damage.isSuspected();
-        ReplicaStatus next = loss == null && !damaged && damage.shortage == null && forceRequest.refusal() == null ? shown : withNotes(shown);
+        ReplicaStatus next = loss == null && !damaged && damage.shortage == null && forceRequest.refusal() == null
+                ? shown
+                : withNotes(shown);
         status = next;
         if (next.phase() == ReplicaStatus.Phase.REJOINING && !Objects.equals(next.problem(), before.problem())) {
             LOG.info("The replica of group {} is not serving: {}", group, next.problem());

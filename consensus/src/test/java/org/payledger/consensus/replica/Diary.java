@@ -120,7 +120,8 @@ final class Diary implements StateMachine<Diary.Receipt> {
         String line = lines.getLast();
         return checkpoint -> {
             Path file = checkpoint.resolve(nameOfFile(last - last % LINES_PER_FILE));
-            return Files.exists(file) && read(file).stream().map(String::strip).toList().indexOf(line) == last % LINES_PER_FILE;
+            return Files.exists(file)
+                    && read(file).stream().map(String::strip).toList().indexOf(line) == last % LINES_PER_FILE;
         };
     }
 
