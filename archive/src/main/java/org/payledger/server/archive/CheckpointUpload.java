@@ -6,7 +6,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.payledger.server.objects.BadObject;
 import org.payledger.storage.files.Disk;
 import org.payledger.storage.lsm.CheckpointFiles;
 
@@ -32,10 +36,11 @@ public final class CheckpointUpload {
         var files = new CheckpointFiles(manifest);
         Map<String, Long> held = shared.sizes();
         long hour = TimeUnit.MICROSECONDS.toHours(name.timeMicros());
+        Predicate<String> isImported = importedFilesOf(archive, stretch);
         List<Checkpoint.File> listed = new ArrayList<>();
         for (String file : files.names()) {
             listed.add(new Checkpoint.File(file, files.bytesOf(file)));
-            boolean isDue = Math.floorMod(file.hashCode() + hour, READ_BACK_EVERY) == 0;
+            boolean isDue = Math.floorMod(file.hashCode() + hour, READ_BACK_EVERY) == 0 || isImported.test(file);
             if (held.getOrDefault(file, -1L) == files.bytesOf(file)
                     && (!isDue || shared.isSound(files, file, state.resolve("read-back"))))
                 continue;
@@ -47,5 +52,20 @@ public final class CheckpointUpload {
         listed.add(new Checkpoint.File(manifestName, Files.size(manifest)));
         archive.add(stretch, name,
                 new Checkpoint(described.mark(), described.forcings(), described.node(), manifestName, listed));
+    }
+
+    /** The files that an import may have uploaded days ago, and that no checkpoint of the cluster has read back since. */
+    private static Predicate<String> importedFilesOf(ShardArchive archive, Stretch stretch) throws IOException {
+        if (!new ImportedStates(archive.cluster()).mayHaveFinished()) return _ -> false;
+        List<Checkpoint.Name> earlier = archive.checkpoints(stretch);
+        try {
+            Set<String> known = earlier.isEmpty()
+                    ? Set.of()
+                    : archive.checkpoint(stretch, earlier.getLast()).files().stream().map(Checkpoint.File::name)
+                            .collect(Collectors.toSet());
+            return file -> !known.contains(file);
+        } catch (BadObject _) {
+            return _ -> true;
+        }
     }
 }

@@ -42,12 +42,12 @@ public record ImportedStates(ClusterArchive archive) {
     /**
      * What a node says of an offer, again and again for as long as that stands.
      *
-     * @param serial differs each time, which shows that the node runs
+     * @param clockMicros the node's, which also shows that it runs
      * @param hasStates whether it has copied and checked all their files
      * @param failures how often it has failed to
      * @param complaint about the last failure
      */
-    public record Receipt(@Fixed long offer, long serial, boolean hasStates, int failures, String complaint) {}
+    public record Receipt(@Fixed long offer, long clockMicros, boolean hasStates, int failures, String complaint) {}
 
     public SharedFiles filesOf(int shard) {
         return new SharedFiles(archive.store(), archive.shard(shard).files());
@@ -60,6 +60,15 @@ public record ImportedStates(ClusterArchive archive) {
 
     public Optional<States> finished() throws IOException {
         return read(FORMAT, FINAL);
+    }
+
+    /** Whether there is a final note, even a damaged one. */
+    boolean mayHaveFinished() throws IOException {
+        try {
+            return finished().isPresent();
+        } catch (BadObject _) {
+            return true;
+        }
     }
 
     /** @param scratch a file that it may write and delete */

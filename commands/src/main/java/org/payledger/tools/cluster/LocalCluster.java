@@ -9,6 +9,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -222,6 +223,8 @@ public final class LocalCluster implements AutoCloseable {
                 URI health = URI.create(member(node).url() + "/health");
                 while (!isHealthy(client, health)) {
                     requireAlive();
+                    if (Files.exists(directory(node).awaitedImport()))
+                        deadline = System.nanoTime() + READY_TIMEOUT.toNanos();
                     if (System.nanoTime() - deadline > 0)
                         throw new CommandFailure("node " + node + " is not ready: see " + log(node));
                     Thread.sleep(50);

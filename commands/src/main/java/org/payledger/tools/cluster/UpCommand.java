@@ -101,6 +101,10 @@ public final class UpCommand implements Callable<Integer> {
                     ? new Demo(new Demo.Target(cluster.urls(), cluster.ca(), cluster.apiKey(), cluster.webhookSecret(),
                             cluster.nodes().stream().map(cluster::directory).toList()))
                     : null;
+            if (Files.exists(directory.model().awaitedImport())) {
+                spec.commandLine().getErr().println("The nodes serve once `payledger import finish` has run.");
+                spec.commandLine().getErr().flush();
+            }
             cluster.startAll();
             // Until now, a running node might have been that of another `up` in the same directory.
             if (!temporary) Runtime.getRuntime().addShutdownHook(cleanUp);

@@ -50,11 +50,11 @@ public final class ExportCommand implements Callable<Integer> {
     @Option(names = "--format", paramLabel = "FORMAT", description = "csv or jsonl for programs, or xlsx for spreadsheets. Default: as FILE ends, otherwise csv")
     private @Nullable Format format;
 
-    @Option(names = "--as-of", paramLabel = "TIME", converter = Times.class, description = Times.HELP
+    @Option(names = "--as-of", paramLabel = "TIME", converter = Times.UpTo.class, description = Times.UpTo.HELP
             + " Default: a new snapshot")
     private @Nullable Instant asOf;
 
-    @Option(names = "--from", paramLabel = "TIME", converter = Times.class, description = "Only the entries after this time, such as the last export's. Default: all")
+    @Option(names = "--from", paramLabel = "TIME", converter = Times.UpTo.class, description = "Only the entries after this time, such as the last export's. Default: all")
     private @Nullable Instant from;
 
     @Option(names = "--parallel", paramLabel = "N", description = "Partitions to read at once. Default: 8")

@@ -15,8 +15,8 @@ import picocli.CommandLine.Option;
 @Command(name = "admin-log", description = "List who changed keys, accounts' statuses, exceptions and the cluster, oldest first."
         + " Needs an admin key.")
 public final class AdminLogCommand implements Runnable {
-    @Option(names = "--from", paramLabel = "TIME", converter = Times.class, description = "Start after this time. "
-            + Times.HELP)
+    @Option(names = "--from", paramLabel = "TIME", converter = Times.UpTo.class, description = "Start after this time. "
+            + Times.UpTo.HELP)
     private @Nullable Instant from;
 
     @Mixin

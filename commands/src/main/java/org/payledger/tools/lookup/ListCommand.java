@@ -16,12 +16,12 @@ import picocli.CommandLine.Option;
 
 /** A command that shows a part of a list: a range of time, and so many rows. */
 abstract class ListCommand implements Runnable {
-    @Option(names = "--from", paramLabel = "TIME", converter = Times.class, description = "Start after this time. "
-            + Times.HELP)
+    @Option(names = "--from", paramLabel = "TIME", converter = Times.UpTo.class, description = "Start after this time. "
+            + Times.UpTo.HELP)
     @Nullable
     Instant from;
 
-    @Option(names = "--to", paramLabel = "TIME", converter = Times.class, description = "End at this time, including it. Default: now")
+    @Option(names = "--to", paramLabel = "TIME", converter = Times.UpTo.class, description = "End at this time, including it. Default: now")
     @Nullable
     Instant to;
 

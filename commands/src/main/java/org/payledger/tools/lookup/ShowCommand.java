@@ -45,8 +45,8 @@ public final class ShowCommand implements Runnable {
     @Option(names = "--sub-accounts", description = "For an account: list its part on each shard.")
     private boolean subAccounts;
 
-    @Option(names = "--as-of", paramLabel = "TIME", converter = Times.class, description = "For an account: show it as it was. "
-            + Times.HELP)
+    @Option(names = "--as-of", paramLabel = "TIME", converter = Times.UpTo.class, description = "For an account: show it as it was. "
+            + Times.UpTo.HELP)
     private @Nullable Instant asOf;
 
     @Mixin

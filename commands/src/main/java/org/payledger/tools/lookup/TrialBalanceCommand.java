@@ -16,11 +16,11 @@ import picocli.CommandLine.Option;
 /** {@code payledger trial-balance}. */
 @Command(name = "trial-balance", description = "Sum the debits and credits of each kind of account and currency.")
 public final class TrialBalanceCommand implements Runnable {
-    @Option(names = "--from", paramLabel = "TIME", converter = Times.class, description = "Only what is later. "
-            + Times.HELP)
+    @Option(names = "--from", paramLabel = "TIME", converter = Times.UpTo.class, description = "Only what is later. "
+            + Times.UpTo.HELP)
     private @Nullable Instant from;
 
-    @Option(names = "--to", paramLabel = "TIME", converter = Times.class, description = "Up to and including this past time. Default: now")
+    @Option(names = "--to", paramLabel = "TIME", converter = Times.UpTo.class, description = "Up to and including this past time. Default: now")
     private @Nullable Instant to;
 
     @Mixin

@@ -90,6 +90,7 @@ record Export(ObjectStore store) {
             if (unfinished.length > LONGEST_LINE_BYTES) throw tooLong(line);
             boolean isFirst = offset == 0;
             byte[] more = fetch();
+            if (isFirst) requireUtf8(more);
             int mark = BYTE_ORDER_MARK.length;
             int from = isFirst && more.length >= mark && Arrays.equals(more, 0, mark, BYTE_ORDER_MARK, 0, mark)
                     ? mark
@@ -106,6 +107,15 @@ record Export(ObjectStore store) {
             for (byte each : block.bytes)
                 line += each == '\n' ? 1 : 0;
             return block;
+        }
+
+        /** No line of JSON in UTF-8 begins with any of these. */
+        private static void requireUtf8(byte[] start) {
+            if (start.length < 2) return;
+            int first = (start[0] & 0xff) << 8 | (start[1] & 0xff);
+            if (first == 0x1f8b) throw new BadLine(1, "the file is compressed with gzip, so unpack it");
+            if (first == 0xfffe || first == 0xfeff || (start[0] == 0) != (start[1] == 0))
+                throw new BadLine(1, "the file is in UTF-16, so convert it to UTF-8");
         }
 
         /** It reads whatever is left. */

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.payledger.server.archive.ImportedStates.Receipt;
 import org.payledger.server.archive.ImportedStates.States;
@@ -16,6 +17,8 @@ import org.payledger.server.cluster.Member;
 final class Founders {
     /** For how long a node may be silent, or go on failing. It is enough for a restart. */
     private static final Duration PATIENCE = Duration.ofSeconds(20);
+    /** The ledger's time never goes back, so a node must not start far behind it. */
+    private static final Duration SKEW = Duration.ofSeconds(5);
     private static final Duration POLL = Duration.ofMillis(50);
 
     private static final class Node {
@@ -80,6 +83,10 @@ final class Founders {
                     ? Optional.of(node.name() + " is not waiting for the import. Start it, and see that it can read and"
                             + " write the archive. If it has lost its disk, give it its directory from `init` again")
                     : Optional.empty();
+        }
+        if (work.cutOverMicros() - receipt.clockMicros() > TimeUnit.MICROSECONDS.convert(SKEW)) {
+            return Optional.of("this machine's clock, which dates the cut-over, is ahead of that of " + node.name()
+                    + ". Correct the one that is wrong");
         }
         boolean hasFailed = receipt.failures() > (node.last == null ? 0 : node.last.failures());
         node.last = receipt;

@@ -12,6 +12,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.Ids;
@@ -36,8 +37,8 @@ import org.payledger.tools.importer.WorkDirectory.Request;
 final class Importer implements AutoCloseable {
     static final Duration POLL = Duration.ofMillis(200);
 
-    /** A file that was found bad, and is not tried again until it changes. */
-    private record Rejected(int file, Commit.File as, String complaint) {}
+    /** A file that was found bad, and is not tried again until it changes, or the complaint lapses. */
+    private record Rejected(int file, Commit.File as, String complaint, long untilMicros) {}
 
     private final NewCluster cluster;
     private final ClusterMap map;
@@ -45,6 +46,7 @@ final class Importer implements AutoCloseable {
     private final WorkDirectory work;
     private final Export export;
     private final ProgressReport report;
+    private final LongSupplier clock;
     private Uploader uploader;
     private Commit commit;
     /** The final states that this process has seen every node copy. */
@@ -55,6 +57,13 @@ final class Importer implements AutoCloseable {
 
     /** The caller has the work directory's lock. */
     Importer(NewCluster cluster, WorkDirectory work, Commit commit, ProgressReport report) throws IOException {
+        this(cluster, work, commit, report, NewCluster::nowMicros);
+    }
+
+    /** @param clock dates the cut-over, in microseconds */
+    Importer(NewCluster cluster, WorkDirectory work, Commit commit, ProgressReport report, LongSupplier clock)
+            throws IOException {
+        this.clock = clock;
         this.cluster = cluster;
         this.work = work;
         this.commit = commit;
@@ -98,6 +107,10 @@ final class Importer implements AutoCloseable {
 
     /** Returns whether there may be more to do at once. */
     private boolean step(@Nullable Request request) throws IOException, InterruptedException {
+        if (request != null && request.cancels()) {
+            refuse(request, "it is cancelled, by --cancel or by an earlier file's number than the last `finish` gave");
+            return true;
+        }
         try {
             NavigableMap<Integer, Stamp> listed = fromExport(export::list);
             int next = commit.lastFile() + 1;
@@ -143,8 +156,10 @@ final class Importer implements AutoCloseable {
     private @Nullable String standingRejection(NavigableMap<Integer, Stamp> listed) {
         if (rejected == null) return null;
         Stamp stamp = listed.get(rejected.file);
-        Commit.File same = stamp == null ? null : ifUnchanged(rejected.file, rejected.as, stamp);
-        rejected = same == null ? null : new Rejected(rejected.file, same, rejected.complaint);
+        Commit.File same = stamp == null || NewCluster.nowMicros() >= rejected.untilMicros
+                ? null
+                : ifUnchanged(rejected.file, rejected.as, stamp);
+        rejected = same == null ? null : new Rejected(rejected.file, same, rejected.complaint, rejected.untilMicros);
         return rejected == null ? null : rejected.complaint;
     }
 
@@ -178,7 +193,8 @@ final class Importer implements AutoCloseable {
             String fingerprint = fromExport(reader::fingerprint);
             rejected = new Rejected(file, new Commit.File(fingerprint, settled),
                     export.describe(file) + ", line " + bad.line + ": " + bad.getMessage()
-                            + ". Nothing of this file is committed");
+                            + ". Nothing of this file is committed",
+                    bad.untilMicros);
         } finally {
             if (!isCommitted) dropBuilder();
         }
@@ -226,6 +242,7 @@ final class Importer implements AutoCloseable {
     private void handOver(Request request) throws IOException, InterruptedException {
         uploader.close();
         try (FileChannel _ = cluster.lockApiKeys()) {
+            work.cutOver(clock.getAsLong());
             States offered = uploadFinal();
             cluster.imported().noteLatest(offered, work.scratch());
             Optional<String> objection = new Founders(cluster, work, offered).await(request, report);
@@ -251,7 +268,7 @@ final class Importer implements AutoCloseable {
     /** The caller has the lock on the API keys. */
     private States uploadFinal() throws IOException {
         cluster.imported().requireBegun();
-        builder().finish(cluster.apiKeys(), work.settled());
+        builder().finish(cluster.apiKeys(), work.cutOverMicros(), work.settled());
         return new States(commit.importId(), commit.lastFile(),
                 Uploader.copy(work.settled(), map.genesis().shards(), cluster.imported()::filesOf),
                 new SecureRandom().nextLong() | 1);
@@ -339,7 +356,7 @@ final class Importer implements AutoCloseable {
     /** Writes the settled states, and goes back to what is committed. Returns their time. */
     private long settle() throws IOException {
         try {
-            return builder().finish(cluster.apiKeys(), work.settled());
+            return builder().finish(cluster.apiKeys(), clock.getAsLong(), work.settled());
         } finally {
             dropBuilder();
         }

@@ -73,12 +73,16 @@ final class LedgerBuilder implements AutoCloseable {
                         + String.join(", ", some));
     }
 
-    /** Settles every account, and writes the states that nodes can start from. Returns their time. It must be closed afterwards. */
-    long finish(KeyTable apiKeys, Path directory) throws IOException {
-        long time = tally.timeMicros() + 1;
+    /**
+     * Settles every account, and writes the states that nodes can start from. Returns their time, which is that of the cut-over, or
+     * just after the last record if that is later. It must be closed afterwards.
+     */
+    long finish(KeyTable apiKeys, long cutOverMicros, Path directory) throws IOException {
+        long time = Math.max(tally.timeMicros() + 1, cutOverMicros);
         shards.each(builder -> {
             builder.shard.foresee(time);
-            builder.shard.moveTo(time);
+            builder.shard.moveTo(tally.timeMicros() + 1);
+            builder.shard.leapTo(time);
         });
         balances.settle();
         if (!apiKeys.created().isEmpty()) {

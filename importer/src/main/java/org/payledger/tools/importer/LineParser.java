@@ -113,7 +113,8 @@ final class LineParser {
         OldRecord.Id id = idOf(Bodies.id(fields, "id"));
         long time = Bodies.time(fields, "time");
         if (time < EARLIEST_MICROS) throw fields.invalid("time", "is before 1972");
-        if (time > nowMicros + SKEW_MICROS) throw fields.invalid("time", "is in the future, by this machine's clock");
+        if (time > nowMicros + SKEW_MICROS)
+            throw new BadLine(line, "'time' is in the future, by this machine's clock", time - SKEW_MICROS);
         allow(fields, "key", !kind.equals("account") && !kind.equals("notification"),
                 "a request that has an idempotency key");
         allow(fields, "entries", kind.equals("refund") || kind.equals("notification"), "a refund or a notification");

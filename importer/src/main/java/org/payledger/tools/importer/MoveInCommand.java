@@ -76,10 +76,14 @@ public final class MoveInCommand {
             "Exits with 1 if it has refused, and with 3 if it must be run again."})
     void finish(@Option(names = "--dir", paramLabel = "D", defaultValue = DEFAULT_DIR, description = DIR) Path dir,
             @Option(names = "--work", required = true, paramLabel = "W", description = WORK) Path root,
-            @Option(names = "--file", required = true, paramLabel = "N", description = "The number of the last file.") int file,
+            @Option(names = "--file", paramLabel = "N", description = "The number of the last file.") @Nullable Integer file,
+            @Option(names = "--cancel", description = "Hand nothing over, and call off a `finish` that was interrupted. Exits with 1 once the old system may reopen.") boolean cancels,
             @Option(names = "--rehearse", paramLabel = "LOCATION", description = "Hand nothing over, but write a backup there, as of that file or a later one.") @Nullable Location rehearsal) {
-        if (file < 1) throw new CommandFailure("--file must be at least 1", ExitCode.USAGE);
-        var request = new Request(new SecureRandom().nextLong(), file, rehearsal == null ? null : rehearsal.text());
+        if (cancels ? file != null || rehearsal != null : file == null)
+            throw new CommandFailure("give either --file, or --cancel alone", ExitCode.USAGE);
+        if (file != null && file < 1) throw new CommandFailure("--file must be at least 1", ExitCode.USAGE);
+        var request = new Request(new SecureRandom().nextLong(), Objects.requireNonNullElse(file, Request.CANCEL),
+                rehearsal == null ? null : rehearsal.text());
         Answer answer;
         try (NewCluster cluster = NewCluster.open(dir)) {
             answer = ask(cluster, new WorkDirectory(root), request);
@@ -100,10 +104,11 @@ public final class MoveInCommand {
     /** Leaves the request to the builder that is running, and takes its place whenever none is. */
     private Answer ask(NewCluster cluster, WorkDirectory work, Request request)
             throws IOException, InterruptedException {
-        resumed(cluster, work);
+        boolean isDecided = resumed(cluster, work).isDecided();
         try (FileChannel turn = work.tryToRequest()) {
             if (turn == null) throw new CommandFailure("another `import finish` is running in " + work.root());
-            work.request(request);
+            work.request(
+                    !isDecided && takesBack(request, work) ? new Request(request.id(), Request.CANCEL, null) : request);
             ProgressReport report = report();
             while (!isAnswered(work, request)) {
                 try (FileChannel lock = work.tryToBuild()) {
@@ -121,6 +126,12 @@ public final class MoveInCommand {
             }
             return work.answerTo(request).orElseThrow();
         }
+    }
+
+    /** Whoever names an earlier file than the last request did may only mean to stop that, or may not know of the later file. */
+    private static boolean takesBack(Request request, WorkDirectory work) throws IOException {
+        return request.rehearsal() == null && (work.request().filter(Request::cancels).isPresent()
+                || work.latestRequest().filter(latest -> latest.file() > request.file()).isPresent());
     }
 
     private static boolean isAnswered(WorkDirectory work, Request request) {

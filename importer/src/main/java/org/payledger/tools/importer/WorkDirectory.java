@@ -27,7 +27,14 @@ record WorkDirectory(Path root) {
     private static final Set<String> BEFORE_THE_FIRST_COMMIT = Set.of(BUILDER_LOCK, COMMIT + ".draft", "lost+found");
 
     /** @param rehearsal the location for a rehearsal's backup, or null to finish for real */
-    record Request(@Fixed long id, int file, @Nullable String rehearsal) {}
+    record Request(@Fixed long id, int file, @Nullable String rehearsal) {
+        /** The file of a request that only calls the one before it off. */
+        static final int CANCEL = 0;
+
+        boolean cancels() {
+            return file == CANCEL;
+        }
+    }
 
     /** A request stands until it has one. */
     record Answer(@Fixed long request, Outcome outcome, String text) {
@@ -128,8 +135,21 @@ record WorkDirectory(Path root) {
 
     /** The latest request, unless it has been answered. */
     Optional<Request> request() throws IOException {
-        Optional<Request> latest = read("request", Request.class);
+        Optional<Request> latest = latestRequest();
         return latest.isPresent() && answerTo(latest.get()).isEmpty() ? latest : Optional.empty();
+    }
+
+    Optional<Request> latestRequest() throws IOException {
+        return read("request", Request.class);
+    }
+
+    /** The time that the states which were last offered to the nodes end at. */
+    long cutOverMicros() throws IOException {
+        return read("cut-over", Long.class).orElse(0L);
+    }
+
+    void cutOver(long micros) throws IOException {
+        write("cut-over", Long.class, micros);
     }
 
     void request(Request request) throws IOException {

@@ -63,12 +63,18 @@ public final class ImportedShard {
     /** Moves the clock, no further than was foreseen, and forgets the keys that have then outlived their life. */
     public void moveTo(long time) {
         if (time == shard.clock()) return;
+        leapTo(time);
+        state.horizons.forgetBefore(time - state.keyLifeMicros);
+    }
+
+    /** The same over a time in which no caller could retry, and which therefore ages no key. */
+    public void leapTo(long time) {
+        if (time == shard.clock()) return;
         Checks.invariant(time > shard.clock(), "imported time never goes back", time);
         if (shard.clock() == 0) shard.begin(time, STILL);
         if (resumesRun) endResumedRun();
         Frames.start(out);
         shard.apply(Frames.finish(out, time - 1), false);
-        state.horizons.forgetBefore(time - state.keyLifeMicros);
     }
 
     public Reply apply(Command command) {

@@ -5,6 +5,8 @@ import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
@@ -57,8 +59,9 @@ final class AwaitedImport {
     static void take(NodeDirectory directory, int node, ClusterMap map) throws IOException {
         if (Files.notExists(directory.awaitedImport())) return;
         Location location = Objects.requireNonNull(map.archive()).from(directory.root());
-        LOG.info("This node serves nothing until `payledger import finish` has run. It copies the import from {}",
-                location);
+        LOG.info("This node serves nothing until `payledger import finish` has run. It copies the import from {}."
+                + " If the cluster is already serving, and that archive is gone, stop this node, empty {} and start it again",
+                location, directory.data());
         try (ObjectStore store = location.open(); ExecutorService threads = Executors.newCachedThreadPool()) {
             new AwaitedImport(directory, node, map, store).await(threads);
         } catch (InterruptedException _) {
@@ -105,7 +108,8 @@ final class AwaitedImport {
 
     private Receipt receiptFor(States offered) {
         Failures failed = failuresOf(offered);
-        return new Receipt(offered.offer(), System.nanoTime(), offered.equals(copied), failed.count, failed.complaint);
+        return new Receipt(offered.offer(), ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()),
+                offered.equals(copied), failed.count, failed.complaint);
     }
 
     private Failures failuresOf(States states) {

@@ -11,8 +11,13 @@ public final class NamedOutputStream extends OutputStream {
     private final OutputStream out;
 
     public NamedOutputStream(Path file) throws IOException {
+        this(file, Files.newOutputStream(file));
+    }
+
+    /** For a file that is open already. */
+    public NamedOutputStream(Path file, OutputStream out) {
         this.file = file;
-        out = Files.newOutputStream(file);
+        this.out = out;
     }
 
     @Override

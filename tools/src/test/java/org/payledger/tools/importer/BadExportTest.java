@@ -3,9 +3,17 @@ package org.payledger.tools.importer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -87,6 +95,33 @@ class BadExportTest {
         assertThat(move.write(2, GOOD + "x".repeat(9 << 20)).refusalOf(2)).contains("line 2: the line is longer than");
         move.write(2, GOOD + CHECKS).finishWell(2);
         assertThat(move.newIds()).containsOnlyKeys("p1", "t1");
+    }
+
+    @Test
+    void aFileThatIsCompressedOrInUtf16IsNamedAsSuch() throws IOException {
+        Move move = Move.begin(root, 1, 1);
+        Path file = move.export().resolve("1.jsonl");
+        try (var out = new GZIPOutputStream(Files.newOutputStream(file))) {
+            out.write(FIRST.getBytes(StandardCharsets.UTF_8));
+        }
+        assertThat(move.refusalOf(1)).contains("compressed with gzip");
+        for (Charset charset : List.of(StandardCharsets.UTF_16, StandardCharsets.UTF_16LE)) {
+            Files.writeString(file, FIRST, charset);
+            assertThat(move.refusalOf(1)).contains("is in UTF-16");
+        }
+    }
+
+    @Test
+    void aFileFromTheFutureIsTakenOnceItsTimeHasCome() throws Exception {
+        Move move = Move.begin(root, 1, 1).write(1, GOOD.replace("'ann'", "'fees:USD'").replace("2025-03-02T09:00:00Z",
+                Instant.now().plusSeconds(9).truncatedTo(ChronoUnit.MICROS).toString()));
+        long deadline = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
+        try (NewCluster cluster = NewCluster.open(move.dir());
+                var importer = new Importer(cluster, new WorkDirectory(move.work()), move.commit(),
+                        new ProgressReport(new PrintWriter(new StringWriter())))) {
+            importer.run(() -> Files.exists(move.work().resolve("ids/1.jsonl")) || System.nanoTime() - deadline > 0);
+        }
+        assertThat(move.commit().lastFile()).isOne();
     }
 
     @Test

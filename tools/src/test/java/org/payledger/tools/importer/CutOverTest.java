@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -15,7 +16,12 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.consensus.LogMark;
+import org.payledger.ledger.shard.Shard;
+import org.payledger.server.archive.Checkpoint;
+import org.payledger.server.archive.CheckpointUpload;
 import org.payledger.server.archive.ImportedStates.States;
+import org.payledger.server.archive.Stretch;
 import org.payledger.server.objects.Location;
 import org.payledger.server.process.WaitingNode;
 import org.payledger.storage.files.Disk;
@@ -52,6 +58,59 @@ class CutOverTest {
             String manifest = cluster.imported().finished().orElseThrow().manifests().getFirst();
             assertThatCode(() -> cluster.imported().filesOf(0).update(root.resolve("fetched"), manifest))
                     .as("a node's fetch").doesNotThrowAnyException();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"--cancel", "--file=1"})
+    void aFinishThatWaitsForALateFileIsCancelled(String how) throws IOException {
+        Move move = Move.begin(root, 1, 1).write(1, EXPORT);
+        new WorkDirectory(move.work()).request(new WorkDirectory.Request(7, 2, null));
+        try (NewCluster cluster = NewCluster.open(move.dir()); var _ = new StandInNodes(cluster, root)) {
+            TestCluster.Run run = TestCluster.command("import", "finish", "--dir", move.dir().toString(), "--work",
+                    move.work().toString(), how);
+            assertThat(run.status()).as("the exit status of %s", run).isOne();
+            assertThat(run.err()).contains("cancelled", "The import has not finished");
+            assertThat(cluster.imported().finished()).isEmpty();
+        }
+        move.write(2, LATER).finishWell(2);
+    }
+
+    @Test
+    void theFirstCheckpointReplacesAnUploadThatWasDamagedAfterItWasCopied() throws Exception {
+        Move move = Move.begin(root, 1, 1).write(1, EXPORT);
+        move.finishWell(1);
+        try (NewCluster cluster = NewCluster.open(move.dir())) {
+            String manifest = cluster.imported().finished().orElseThrow().manifests().getFirst();
+            Path state = root.resolve("state");
+            cluster.imported().filesOf(0).update(state, manifest);
+            damageUploads(move, new WorkDirectory(move.work()).settled());
+
+            CheckpointUpload.run(cluster.imported().archive().shard(0), Stretch.after(LogMark.START, 0),
+                    new Checkpoint.Name(0, 1, 1), new Checkpoint(LogMark.START, List.of(), 0, null, List.of()), state);
+
+            assertThatCode(() -> cluster.imported().filesOf(0).update(root.resolve("fetched"), manifest))
+                    .as("a restore's fetch").doesNotThrowAnyException();
+        }
+    }
+
+    @Test
+    void theImportEndsAtTheCutOverAndNotJustAfterItsLastRecord() throws IOException {
+        Move move = Move.begin(root, 1, 1).write(1, EXPORT);
+        long before = NewCluster.nowMicros();
+        move.finishWell(1);
+        try (NewCluster cluster = NewCluster.open(move.dir())) {
+            assertThat(Move.ofFinalShards(cluster.imported(), cluster.map(), root.resolve("scratch"), Shard::clock))
+                    .allMatch(time -> time >= before);
+        }
+    }
+
+    @Test
+    void aClockThatIsAheadOfTheNodesIsARefusal() throws IOException {
+        Move move = Move.begin(root, 1, 1).write(1, EXPORT);
+        try (NewCluster cluster = NewCluster.open(move.dir());
+                var _ = new StandInNodes(cluster, root, Duration.ofDays(-1))) {
+            assertThat(refusalOf(move)).contains("node 0", "clock");
         }
     }
 

@@ -30,6 +30,7 @@ import org.payledger.storage.files.Disk;
 class ImportCrashTest {
     private static final int STRIDE = Integer.getInteger("import.stride", 151);
     private static final int FILES = 2;
+    private static final long CUT_OVER_MICROS = Instant.parse("2025-03-01T00:00:00Z").toEpochMilli() * 1000;
 
     private record Image(String moment, Path root) {}
 
@@ -90,7 +91,7 @@ class ImportCrashTest {
         try (NewCluster cluster = clusterOn(move, root);
                 var _ = new StandInNodes(cluster, move.root());
                 var importer = new Importer(cluster, work, work.commit().orElseThrow(),
-                        new ProgressReport(new PrintWriter(Writer.nullWriter())))) {
+                        new ProgressReport(new PrintWriter(Writer.nullWriter())), () -> CUT_OVER_MICROS)) {
             assertThat(importer.run(() -> false)).isPresent();
         }
     }

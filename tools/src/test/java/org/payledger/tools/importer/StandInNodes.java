@@ -3,6 +3,7 @@ package org.payledger.tools.importer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -19,13 +20,18 @@ final class StandInNodes implements AutoCloseable {
     private final Future<?> running;
 
     StandInNodes(NewCluster cluster, Path scratchFolder) throws IOException {
+        this(cluster, scratchFolder, Duration.ZERO);
+    }
+
+    StandInNodes(NewCluster cluster, Path scratchFolder, Duration clockShift) throws IOException {
         Path scratch = Files.createTempFile(scratchFolder, "receipt", "");
         running = thread.submit(() -> {
-            for (long serial = 0; !closed.await(50, TimeUnit.MILLISECONDS); serial++) {
+            while (!closed.await(50, TimeUnit.MILLISECONDS)) {
+                long clock = NewCluster.nowMicros() + TimeUnit.MICROSECONDS.convert(clockShift);
                 ImportedStates.States states = cluster.imported().latest().orElse(null);
                 if (states == null || !states.isOffer() || cluster.imported().finished().isPresent()) continue;
                 for (Member member : cluster.map().members())
-                    cluster.imported().answer(member.id(), new Receipt(states.offer(), serial, true, 0, ""), scratch);
+                    cluster.imported().answer(member.id(), new Receipt(states.offer(), clock, true, 0, ""), scratch);
             }
             return true;
         });

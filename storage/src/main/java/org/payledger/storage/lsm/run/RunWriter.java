@@ -17,6 +17,7 @@ import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.storage.files.Disk;
+import org.payledger.storage.files.NamedOutputStream;
 import org.payledger.storage.lsm.bytes.Bytes;
 import org.payledger.storage.lsm.bytes.Row;
 
@@ -63,7 +64,7 @@ public final class RunWriter implements AutoCloseable {
         name = segment == null ? path.getFileName().toString() : segment.stem();
         digest = sha256();
         file = FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
-        OutputStream plain = Channels.newOutputStream(file);
+        OutputStream plain = new NamedOutputStream(path, Channels.newOutputStream(file));
         out = new BufferedOutputStream(segment == null ? plain : new DigestOutputStream(plain, digest), BUFFER_BYTES);
         filter = layout.newFilter(maxRows, name, path.resolveSibling("filter-of-" + path.getFileName()));
         // The pieces of a journal segment are compressed again when it is sealed.

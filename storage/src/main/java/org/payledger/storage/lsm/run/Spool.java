@@ -7,6 +7,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import org.payledger.storage.files.NamedOutputStream;
 
 /** Keeps bytes that are to be written later. All but the last megabyte wait in a scratch file. */
 final class Spool implements AutoCloseable {
@@ -24,7 +25,8 @@ final class Spool implements AutoCloseable {
         latest.write(bytes);
         if (latest.size() < MEMORY_BYTES) return;
         spilled = true;
-        try (OutputStream out = Files.newOutputStream(scratch, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
+        try (OutputStream out = new NamedOutputStream(scratch,
+                Files.newOutputStream(scratch, StandardOpenOption.CREATE, StandardOpenOption.APPEND))) {
             latest.writeTo(out);
         }
         latest.reset();

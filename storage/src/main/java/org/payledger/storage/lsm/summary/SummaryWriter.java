@@ -14,6 +14,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.payledger.storage.files.Disk;
+import org.payledger.storage.files.NamedOutputStream;
 import org.payledger.storage.lsm.run.PageSums;
 
 /** Writes one {@link SummaryFile}. Closing it before it is finished deletes the file. */
@@ -47,7 +48,7 @@ public final class SummaryWriter implements AutoCloseable {
         tagBits = SummaryFile.tagBitsFor(runs.size());
         sums = new long[runs.size()];
         file = FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
-        out = new BufferedOutputStream(Channels.newOutputStream(file), BUFFER_BYTES);
+        out = new BufferedOutputStream(new NamedOutputStream(path, Channels.newOutputStream(file)), BUFFER_BYTES);
     }
 
     /** Whether it has begun so many pages, and one more entry would end the last of them. */
