@@ -1,6 +1,6 @@
 # The tap that records a release's stories
 
-It made `0.5.0.gz`, `0.6.0.gz` and `0.7.0.gz` in `ledger/src/test/stories`, and now fits 0.7.0. [The journal entry](../../ending-version-4.md#holding-version-5-still) says why. To record another release:
+It made `0.5.0.gz`, `0.6.0.gz`, `0.7.0.gz` and `0.8.0.gz` in `ledger/src/test/stories`, and now fits 0.8.0. [The journal entry](../../ending-version-4.md#holding-version-5-still) says why. To record another release:
 
 1. In a copy of the release, put `Tap.java` beside `Shard.java`, and apply `shard.patch`.
 2. With `STORIES` naming an empty directory, run the tests of `ledger` and of `server.stripe`, and `BareShardsTest`, `DeposedLeaderTest`,

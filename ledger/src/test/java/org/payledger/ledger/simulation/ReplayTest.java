@@ -85,7 +85,7 @@ final class ReplayTest {
     /** The stories of each test class of the releases since 0.5.0. journal/trials/story-tap made them. */
     static Stream<Named<List<Played>>> stories() throws IOException {
         List<Played> all = new ArrayList<>();
-        for (String name : List.of("0.5.0.gz", "0.5.0-rare.gz", "0.6.0.gz", "0.7.0.gz")) {
+        for (String name : List.of("0.5.0.gz", "0.5.0-rare.gz", "0.6.0.gz", "0.7.0.gz", "0.8.0.gz")) {
             try (InputStream in = new GZIPInputStream(Files.newInputStream(STORIES.resolve(name)))) {
                 all.addAll(Codec.of(Stories.class).decode(in.readAllBytes()).played());
             }
