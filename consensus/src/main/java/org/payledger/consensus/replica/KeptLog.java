@@ -22,7 +22,7 @@ final class KeptLog {
      * Somebody lacks the entries after an index.
      *
      * @param assuredBytes how much is kept for it, even beyond the node's room
-     * @param ofPeer whether it may also use the node's room
+     * @param ofPeer whether the room that is left must limit even that
      */
     private record Want(long after, long assuredBytes, boolean ofPeer) {}
 
@@ -111,14 +111,11 @@ final class KeptLog {
     }
 
     private void tidy(Position base, List<Want> wants) throws IOException {
-        boolean hasPeers = wants.stream().anyMatch(Want::ofPeer);
-        long roomBytes = hasPeers ? site.room().mostBytesFor(site.group()) : 0;
-        long utmostBytes = hasPeers ? site.room().utmostBytesFor(site.group()) : 0;
+        long roomBytes = site.room().mostBytesFor(site.group());
+        long utmostBytes = site.room().utmostBytesFor(site.group());
         long keptAfter = Long.MAX_VALUE;
         for (Want want : wants) {
-            long mostBytes = want.ofPeer
-                    ? Math.max(Math.min(want.assuredBytes, utmostBytes), roomBytes)
-                    : want.assuredBytes;
+            long mostBytes = Math.max(roomBytes, want.ofPeer ? Math.min(want.assuredBytes, utmostBytes) : want.assuredBytes);
             if (want.after < Math.min(keptAfter, base.index()) && disk.bytesKeptAfter(want.after) < mostBytes)
                 keptAfter = want.after;
         }

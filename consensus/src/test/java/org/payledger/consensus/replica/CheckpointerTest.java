@@ -56,6 +56,23 @@ class CheckpointerTest {
     }
 
     @Test
+    void theWantedLogMayTakeAllTheRoomThatAnAbsentPeerWouldGet() {
+        var roomy = new Group(1, 1);
+        roomy.checkpointLogBytes = 16 << 10;
+        roomy.logRoomBytes = 64 << 20;
+        roomy.start(0);
+        roomy.node(0).diary().logWantedAfter = 0;
+        for (int entry = 0; entry < 100; entry++) {
+            assertThat(roomy.await(roomy.propose(roomy.leader(), 10 << 10))).isTrue();
+            roomy.runFor(100);
+        }
+
+        RaftLog log = Objects.requireNonNull(roomy.raft(0)).log();
+        assertThat(log.base().index()).isGreaterThan(50);
+        assertThat(log.oldest()).isEqualTo(1);
+    }
+
+    @Test
     void theIndexOfManySmallEntriesKeepsToTheReplicasShareOfTheHeap() {
         group.node(0).diary().logCacheBytes = 100 * 128;
         for (int i = 0; i < 100; i++) {
