@@ -270,7 +270,8 @@ paths:
         later notice of the same amount stands in for it, and the payment then lists the refund under the notice's id. A
         second request with one id is `refund_exists`. So is one for a refund that has failed, and one with no id if a refund
         of its amount has been reported that no request has. A payment for which 1,000 were already asked is `too_many_refunds`.
-        It gets 402 if a merchant or the fee account is short, unless it sets `allow_owed` or only says whose a reported refund is.
+        It gets 402 if a merchant or the fee account is short, unless it sets `allow_owed`. A request that only says whose a reported
+        refund is needs no funds, unless that refund was matched by amount to another request, or the API key has the role `payments`.
       parameters:
         - $ref: '#/components/parameters/Idempotency-Key'
       requestBody:
@@ -331,7 +332,7 @@ paths:
                 to: {type: string}
                 amount: {$ref: '#/components/schemas/Amount'}
                 allow_owed: {$ref: '#/components/schemas/AllowOwed', description: Only to a `fees:` or `processor:` account.}
-                up_to: {type: boolean, description: 'Moves the lesser of `amount` and what is available. The answer has the `amount` that it moved, even when it is minimal.'}
+                up_to: {type: boolean, description: 'Moves the lesser of `amount` and what is payable, which is what is available less what payout terms withhold. The answer has the `amount` that it moved, even when it is minimal.'}
                 exactly: {$ref: '#/components/schemas/Amount', description: 'For sending an `up_to` transfer again after a restore or a forced quorum: the `amount` of its first answer. The transfer then has that amount or is refused. The key takes the body with this field or without it.'}
                 currency: {$ref: '#/components/schemas/Currency'}
                 metadata: {$ref: '#/components/schemas/Metadata'}

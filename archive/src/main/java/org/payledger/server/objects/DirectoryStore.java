@@ -126,9 +126,12 @@ public record DirectoryStore(Path root, boolean isGuest) implements ObjectStore 
     public List<Listed> list(String folder, String after, String before) throws IOException {
         if (isAbsent(folder)) return List.of();
         List<Listed> listed = new ArrayList<>();
-        for (Path entry : Disk.list(root.resolve(folder), Progress::report)) {
+        Disk.Wanted inRange = name -> {
+            Progress.report();
+            return name.compareTo(after) > 0 && (before.isEmpty() || name.compareTo(before) < 0);
+        };
+        for (Path entry : Disk.list(root.resolve(folder), inRange)) {
             String name = entry.getFileName().toString();
-            if (name.compareTo(after) <= 0 || (!before.isEmpty() && name.compareTo(before) >= 0)) continue;
             Progress.report();
             try {
                 BasicFileAttributes found = Files.exists(entry)

@@ -15,7 +15,7 @@ public final class TransferCommand extends KeyedCommand {
     @Option(names = "--allow-owed", description = "Never refuse it for lack of funds. What is lacking becomes a debt. Only to a fees: or processor: account.")
     private @Nullable Boolean allowOwed;
 
-    @Option(names = "--up-to", description = "Move the lesser of the amount and what is available.")
+    @Option(names = "--up-to", description = "Move the lesser of the amount and what is payable.")
     private @Nullable Boolean upTo;
 
     @Option(names = "--exactly", paramLabel = "AMOUNT", description = "To send an --up-to transfer again after a restore or a forced quorum: the amount that it first moved.")

@@ -115,7 +115,8 @@ final class KeptLog {
         long utmostBytes = site.room().utmostBytesFor(site.group());
         long keptAfter = Long.MAX_VALUE;
         for (Want want : wants) {
-            long mostBytes = Math.max(roomBytes, want.ofPeer ? Math.min(want.assuredBytes, utmostBytes) : want.assuredBytes);
+            long mostBytes = Math.max(roomBytes,
+                    want.ofPeer ? Math.min(want.assuredBytes, utmostBytes) : want.assuredBytes);
             if (want.after < Math.min(keptAfter, base.index()) && disk.bytesKeptAfter(want.after) < mostBytes)
                 keptAfter = want.after;
         }

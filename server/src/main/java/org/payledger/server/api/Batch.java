@@ -33,7 +33,7 @@ final class Batch extends Answers {
 
     private final Echoes echoes = new Echoes();
     private final int bodyBytes;
-    private final @Nullable Share share;
+    private @Nullable Share share;
     /** The items that hold a place in that. */
     private final BitSet placed = new BitSet();
     private long[] placedNanos = {};
@@ -190,6 +190,8 @@ final class Batch extends Answers {
     private CompletableFuture<Response> resume() {
         var part = new CompletableFuture<Response>();
         nextPart = part;
+        // It has held no place meanwhile, so its key may have been forgotten.
+        share = request.share();
         goOn();
         return part;
     }

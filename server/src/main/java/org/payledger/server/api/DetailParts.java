@@ -10,11 +10,11 @@ import org.payledger.server.http.JsonWriter;
 
 /**
  * Splits an exception's detail into text and amounts. The stored text is the exception's identity, so no release may
- * reword it, and the amounts are found by the words before them. Ids and counts follow other words.
+ * reword it, and the amounts are found by the words before them. Ids follow other words, and a count has its noun after it.
  */
 final class DetailParts {
     private static final Pattern AMOUNT = Pattern.compile("(?<=(?:\\b(?:for|of|by|from|both|and|with|collected|paid out"
-            + "|refunded,|(?:up|come|from \\d{1,18}) to)|:) )(\\d{1,18})(?![^ ,:;])(?: (?:in )?([A-Z]{3})\\b)?");
+            + "|refunded,|(?:up|come|from \\d{1,18}) to)|:) )(\\d{1,18})(?![^ ,:;])(?! refunds? ha)(?: (?:in )?([A-Z]{3})\\b)?");
     /** What follows it is the message of a problem, whose numbers are limits and positions. */
     private static final String PROBLEM = "it cannot be ";
 

@@ -23,6 +23,7 @@ import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.PaymentFlags;
 import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.PayoutTerms;
+import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.Split;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.server.http.Fields;
@@ -151,7 +152,11 @@ enum Operations {
     }
 
     static Operation update(Fields body, String id) {
-        if (id.indexOf(':') >= 0) throw Problem.invalid("a built-in account has no status to update");
+        if (id.indexOf(':') >= 0) {
+            throw body.has("terms") && Syntax.isAccount(id)
+                    ? Refusals.problem(new Refusal(Refusal.Reason.WRONG_ACCOUNT_KIND, id))
+                    : Problem.invalid("a built-in account has no status to update");
+        }
         if (!Syntax.isAccount(id)) throw Problem.invalid("the path's id " + Syntax.ACCOUNT_ID_RULE);
         if (body.has("terms")) {
             if (body.has("status")) throw body.invalid("terms", "may not be given with 'status'");

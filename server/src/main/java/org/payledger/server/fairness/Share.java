@@ -108,7 +108,7 @@ public final class Share {
 
     /** Whether nothing has happened since this was last asked. */
     boolean takeIdleness() {
-        boolean idle = !used && requests == 0;
+        boolean idle = !used && requests == 0 && places == 0 && waiting.isEmpty();
         used = false;
         return idle;
     }

@@ -218,7 +218,7 @@ final class Exchange implements Request, Admission.Waiter, BiConsumer<Response, 
 
     @Override
     public @Nullable Share share() {
-        return share;
+        return findShare();
     }
 
     /** Of the writes, only a batch may be large. */

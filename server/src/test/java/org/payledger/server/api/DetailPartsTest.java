@@ -27,6 +27,8 @@ class DetailPartsTest {
             "the charge 3 has failed, but has paid out [20 USD] for the refund 4",
             "the charge belongs to 1001, and is now said to belong to 1002",
             "the charge began, and has neither succeeded nor failed, after 2 that failed",
+            "charge 44 collected [500], after 0 disputes, and 1 refund has failed",
+            "charge 44 collected [500], after 0 disputes, and 2 refunds have failed",
             "it cannot be read: 'amount' must be from 1 to 100"})
     void findsEachAmountAndNoIdOrCount(String marked) {
         String detail = marked.replaceAll("\\|[A-Z]{3}|[\\[\\]]", "");

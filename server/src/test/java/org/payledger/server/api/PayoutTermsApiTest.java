@@ -96,8 +96,10 @@ class PayoutTermsApiTest {
 
     @Test
     void onlyAMerchantHasTermsOrAPayableAmount() {
-        assertThat(node.keyed("/v1/accounts/c/updates", "terms", "{'terms':{}}").text("code"))
-                .isEqualTo("wrong_account_kind");
+        for (String other : List.of("c", "fees:USD", "funding:USD", "owed:m")) {
+            assertThat(node.keyed("/v1/accounts/" + other + "/updates", "terms-" + other, "{'terms':{}}").text("code"))
+                    .as(other).isEqualTo("wrong_account_kind");
+        }
         for (String other : List.of("c", "fees:USD", "owed:m"))
             assertThat(node.get("/v1/accounts/" + other + "/payable").text("code")).isEqualTo("wrong_account_kind");
         assertThat(node.get("/v1/accounts/nobody/payable").text("code")).isEqualTo("account_not_found");

@@ -19,6 +19,12 @@ import java.util.stream.Stream;
 
 /** File operations that the JDK leaves to its callers. A failure {@linkplain FileFailures names its file}. */
 public final class Disk {
+    /** Is asked of each name in a directory, as it arrives. */
+    @FunctionalInterface
+    public interface Wanted {
+        boolean test(String name) throws IOException;
+    }
+
     /** A large file that is synced after each so many bytes does not hold up the replicated log's syncs all at once. */
     public static final int SYNC_BYTES = 4 << 20;
     private static final int BUFFER_BYTES = SYNC_BYTES / 64;
@@ -143,16 +149,16 @@ public final class Disk {
 
     /** A directory's entries, by name, without those that only a desktop or a file server wants. */
     public static List<Path> list(Path directory) throws IOException {
-        return list(directory, () -> {});
+        return list(directory, _ -> true);
     }
 
-    /** @param step is run as each name arrives */
-    public static List<Path> list(Path directory, FileFailures.Action step) throws IOException {
+    /** The same for those that are wanted. It holds no others, so its memory does not grow with the directory. */
+    public static List<Path> list(Path directory, Wanted wanted) throws IOException {
         List<Path> found = new ArrayList<>();
         try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory)) {
             for (Path entry : entries) {
-                step.run();
-                if (!LITTER.matcher(entry.getFileName().toString()).matches()) found.add(entry);
+                String name = entry.getFileName().toString();
+                if (wanted.test(name) && !LITTER.matcher(name).matches()) found.add(entry);
             }
         } catch (DirectoryIteratorException e) {
             throw e.getCause();
