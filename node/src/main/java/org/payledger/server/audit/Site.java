@@ -73,6 +73,11 @@ public interface Site {
     @Nullable
     Origin origin(int shard);
 
+    /** Differs whenever the local replica has loaded its state anew, and so may hold another history. */
+    default @Nullable Object load(int shard) {
+        return null;
+    }
+
     /** See {@link org.payledger.consensus.Replica#compared}. */
     void compared(int shard, Origin copy);
 

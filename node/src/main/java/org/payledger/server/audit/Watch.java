@@ -53,6 +53,8 @@ final class Watch implements AutoCloseable {
     private int notesBytes = MOST_NOTES_BYTES;
     private double fullness;
     private @Nullable JournalReader tail;
+    /** The {@link Site#load} that the last round read. */
+    private @Nullable Object load;
 
     private @Nullable Pass scrub;
     /** The scrub of a long journal takes samples, so that it ends soon. This one takes none, and may outlast many of those. */
@@ -103,6 +105,21 @@ final class Watch implements AutoCloseable {
     /** Waits for the next view, and on a leader for its notes. It must be given to {@link #round}. */
     Site.Round next() {
         int shard = findings.shard();
+        Object before = site.load(shard);
+        Site.Round round = nextOf(shard);
+        if (!Objects.equals(load, before) || !Objects.equals(load, site.load(shard))) forgetHistory();
+        load = before;
+        return round;
+    }
+
+    /** The replica may have another journal by now, as after a forced quorum has overruled it. */
+    private void forgetHistory() {
+        tail = null;
+        broken = List.of();
+        restartScrub();
+    }
+
+    private Site.Round nextOf(int shard) {
         boolean leads = site.leads(shard);
         if (!leads && spare == null) return new Site.Round(site.view(shard).join(), null);
         Encoder next = leads ? Objects.requireNonNullElseGet(spare, () -> new Encoder(0)) : null;

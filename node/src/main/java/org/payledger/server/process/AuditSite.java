@@ -144,6 +144,12 @@ public record AuditSite(Maps maps, Hosts hosts, BackgroundGateway background, Vo
     }
 
     @Override
+    public @Nullable Object load(int shard) {
+        ShardHost host = hosts.get(shard);
+        return host == null ? null : host.load();
+    }
+
+    @Override
     public void compared(int shard, Origin copy) {
         ShardHost host = hosts.get(shard);
         if (host != null) host.replica().compared(copy);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -119,6 +120,23 @@ class AuditTest extends AuditedLedger {
                     .containsExactly("0 DISAGREEMENT transaction " + Rig.IDS.format(paid));
             rig.nodes.get(1).altered.clear();
             watch.compareWith(node.peers, view);
+            assertThat(watch.allFindings()).isEmpty();
+        }
+    }
+
+    @Test
+    void aReplicaThatIsRebuiltWithAnotherHistoryHasNoFinding() {
+        Rig.Node node = rig.nodes.get(1);
+        int shard = homeOf("c1");
+        int other = (shard + 1) % Rig.SHARDS;
+        // Another shard's journal stands for the history that is overruled.
+        Collections.swap(node.stores, shard, other);
+        try (Watch watch = watch(1, shard)) {
+            Collections.swap(node.stores, shard, other);
+            node.load = new Object();
+            for (int payments = 0; payments < 200; payments++)
+                submit(payment("c1"));
+            round(watch);
             assertThat(watch.allFindings()).isEmpty();
         }
     }

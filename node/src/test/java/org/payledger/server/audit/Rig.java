@@ -69,6 +69,7 @@ final class Rig implements AutoCloseable {
         final Map<Integer, Boolean> suspected = new ConcurrentHashMap<>();
         /** Which of its calls find the shard full. */
         volatile Predicate<Object> isFullFor = _ -> false;
+        volatile Object load = new Object();
         volatile boolean behind;
         volatile boolean down;
         volatile boolean removed;
@@ -251,6 +252,11 @@ final class Rig implements AutoCloseable {
         @Override
         public Origin origin(int shard) {
             return copies.getOrDefault(shard, Origin.own(number));
+        }
+
+        @Override
+        public Object load(int shard) {
+            return load;
         }
 
         @Override

@@ -36,6 +36,7 @@ public final class ShardState {
     private final Function<Store, Shard> shards;
     private volatile @Nullable Open open;
     private volatile boolean suspect;
+    private volatile Object load = new Object();
     private long readingNanos;
 
     public ShardState(Storage storage, Loop loop, Path directory, Function<Store, Shard> shards) {
@@ -48,6 +49,11 @@ public final class ShardState {
     /** Null until the first restore, and while another runs. */
     public @Nullable Open ifOpen() {
         return open;
+    }
+
+    /** Differs after each restore, which may have brought another history. */
+    public Object load() {
+        return load;
     }
 
     public Open get() {
@@ -67,6 +73,7 @@ public final class ShardState {
     public synchronized void restore(@Nullable Path checkpoint) throws IOException {
         if (checkpoint == null || suspect) close();
         suspect = false;
+        load = new Object();
         if (checkpoint == null) Disk.deleteTree(directory);
         Open old = open;
         open = null;
