@@ -35,6 +35,7 @@ import org.payledger.server.config.NodeDirectory;
 import org.payledger.storage.files.Disk;
 import org.payledger.tools.cli.HttpClients;
 import org.payledger.tools.cluster.LocalCluster;
+import org.payledger.tools.cluster.StripeStandIn;
 import org.payledger.tools.cluster.TestCluster;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -45,12 +46,12 @@ import tools.jackson.databind.node.ObjectNode;
 class ReleaseRecorderTest {
     private static final int NODES = 3;
     private static final int CALLERS = 24;
-    /** Every optional setting that names no address or path. */
+    /** Every optional setting that names no path, and no address but that of Stripe's stand-in. */
     private static final String SETTINGS = """
             {"allow_plain_text": false, "peer_overrides": {},
              "healing": {"quick_seconds": 10, "thorough_seconds": 300, "backfill_seconds": 86400, "readers": 8},
              "stripe": {"webhook_secrets": ["whsec_0123456789abcdef"], "test_mode": true,
-               "url": "http://127.0.0.1:1", "api_key": "rk_test_recorded"},
+               "url": "%s", "api_key": "%s"},
              "tuning": {"store_memory_mb": 64, "http_threads": 1, "peer_threads": 1, "election_timeout_ms": 200,
                "checkpoint_log_mb": 1, "rebuild_after_seconds": 600, "stop_delay_seconds": 0, "gather_micros": 3000}}
             """;
@@ -116,12 +117,13 @@ class ReleaseRecorderTest {
 
     private TestCluster start(int shards, String settings) throws IOException, InterruptedException {
         Path dir = root.resolve("cluster");
+        String filled = settings.formatted(StripeStandIn.start(), StripeStandIn.API_KEY);
         int port = LocalCluster.freePorts(2 * NODES);
         assertThat(TestCluster.command("init", "--dir", dir.toString(), "--shards", "" + shards, "--retention",
                 "forever", "127.0.0.1:" + port, "127.0.0.1:" + (port + 2), "127.0.0.1:" + (port + 4)).status())
                 .isZero();
         for (int node = 0; node < NODES; node++) {
-            NodeDirectory.of(dir, node).editConfig(json -> json.setAll((ObjectNode) Json.MAPPER.readTree(settings)));
+            NodeDirectory.of(dir, node).editConfig(json -> json.setAll((ObjectNode) Json.MAPPER.readTree(filled)));
         }
         TestCluster cluster = TestCluster.start(dir);
         LedgerClient ledger = cluster.client().build();
