@@ -8,7 +8,7 @@ import { overviewPage } from './overview.js';
 import { holdPage, paymentPage, refundMatch, searchMatch, transactionPage } from './payment.js';
 import { arrive, enter, leave } from './place.js';
 import { trialBalancePage } from './trial-balance.js';
-import { alertBox, el, failure, muted } from './ui.js';
+import { alertBox, el, failure, fitTables, muted } from './ui.js';
 
 const main = document.querySelector('main');
 const search = document.querySelector('#search');
@@ -97,6 +97,7 @@ async function route(reason) {
   }
   if (signal.aborted) return;
   main.replaceChildren(el('div', { class: 'stack' }, content));
+  fitTables();
   arrive();
   main.querySelector('#key')?.focus();
 }
@@ -110,4 +111,6 @@ search.addEventListener('submit', event => {
 document.querySelector('#sign-out').addEventListener('click', () => session.signOut());
 addEventListener('signedout', event => route(event.detail));
 addEventListener('hashchange', () => route());
+addEventListener('resize', fitTables);
+new MutationObserver(fitTables).observe(main, { childList: true, subtree: true });
 route();

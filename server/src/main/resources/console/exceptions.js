@@ -42,7 +42,7 @@ export async function exceptionsPage(status) {
     return { ...page, data: await Promise.all(page.data.map(async row => ({ ...row, currency: await currencyOf(row) }))) };
   };
   const toRow = row => [time(row.created), badge(row.kind), idLink(row.subject), detailOf(row),
-    status === 'open' ? closeForm(row.id) : row.note];
+    status === 'open' ? closeForm(row.id) : el('span', { class: 'wraps' }, row.note)];
   const other = status === 'open' ? 'closed' : 'open';
   return [
     heading('Processor notifications', 'Exceptions'),

@@ -8,8 +8,8 @@ import { accountLink, alertBox, card, count, el, failure, idLink, money, muted, 
 const RECENT_ROWS = 6;
 const MOST_PROBLEMS = 4;
 const AUDIT_LAG_GOAL_SECONDS = 10;
-/** A node waits up to a second for a silent peer's report. */
-const LATE_MS = 2500;
+/** In an outage a sound node takes about three seconds, since it waits for silent peers and shards. */
+const LATE_MS = 6000;
 let samples = [];
 
 function tiles({ nodes, shards, traffic, audit, open_exceptions: exceptions }) {

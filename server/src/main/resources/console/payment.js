@@ -26,11 +26,12 @@ function step({ type, fact, entries, pending, actor, time: stamp }) {
 export async function paymentPage(id) {
   const [payment, timeline] = await Promise.all([get(path`/v1/payments/${id}`), get(path`/v1/payments/${id}/timeline`, { limit: 1000 })]);
   const amount = value => money(value, payment.currency);
+  const feeNow = BigInt(payment.entries.find(entry => entry.account === `fees:${payment.currency}`)?.amount ?? 0);
   const remark = part => part.amount_withdrawn ? [amount(part.amount_withdrawn), ' withdrawn since']
     : part.amount_reinstated ? [amount(part.amount_reinstated), ' reinstated']
     : [part.merchant && `of ${part.merchant}`, part.processor_id && `reported as ${part.processor_id}`, part.reported === false && 'not reported by the processor',
       part.presumed && 'presumed to be a request with no id'].filter(Boolean).join(', ');
-  const status = part => [badge(part.status), remark(part) && muted(remark(part))];
+  const status = part => [badge(part.status), remark(part) && el('p', { class: 'muted wraps' }, remark(part))];
   const adjustments = (title, parts) => parts.length > 0 && card(title, null,
     table(['Id', 'Status', '>Amount'], parts.map(part => [el('span', { class: 'id wraps' }, part.id), status(part), amount(part.amount)])));
   return [
@@ -40,7 +41,8 @@ export async function paymentPage(id) {
         payment.splits ? count(payment.splits.length, 'merchant') : accountLink(payment.merchant)]),
       payment.amount_captured != null && tile('Captured', amount(payment.amount_captured), 'as the processor reports',
         payment.amount_captured === payment.amount ? 'plain' : 'warn'),
-      tile('Fee', amount(payment.fee), payment.keep_fee ? 'kept after refunds and disputes' : 'as first charged'),
+      tile('Fee', amount(payment.fee), ['as first charged', feeNow !== BigInt(payment.fee) && ['; ', amount(feeNow), ' is kept now'],
+        payment.keep_fee && '; refunds and disputes return none']),
       tile('Refunded', amount(payment.amount_refunded), 'refunds that succeeded'),
       tile('Disputed', amount(payment.amount_disputed), 'open and lost disputes')),
     el('div', { class: 'columns wide' },

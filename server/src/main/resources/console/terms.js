@@ -5,9 +5,9 @@ import { attempt, card, el, failure, money, muted, table } from './ui.js';
 
 const FIELDS = [['delay_days', 'Delay in days', 180], ['reserve_bps', 'Reserve in basis points', 10000], ['reserve_days', 'Reserve in days', 180]];
 
-async function sums({ id, currency }) {
+async function sums({ id, currency }, blocked) {
   const read = await get(path`/v1/accounts/${id}/payable`);
-  return table(['>Delayed', '>Reserved', '>Payable'], [[read.delayed, read.reserved, read.payable].map(sum => money(sum, currency))]);
+  return table(['>Delayed', '>Reserved', '>Payable'], [[read.delayed, read.reserved, blocked ? 0 : read.payable].map(sum => money(sum, currency))]);
 }
 
 /** The same terms get the same key, so a click whose answer was lost can be repeated. */
@@ -28,6 +28,8 @@ function form({ id, terms = {} }) {
 }
 
 export async function termsCard(account) {
-  return card('Payout terms', null,
-    account.terms ? await sums(account).catch(failure) : muted('It has none, so all that is available may be paid out.'), form(account));
+  const blocked = account.status === 'debits_blocked';
+  return card('Payout terms', null, blocked && muted('Its debits are blocked, so nothing may be paid out.'),
+    account.terms ? await sums(account, blocked).catch(failure)
+      : muted(blocked ? 'It has no terms.' : 'It has none, so all that is available may be paid out.'), form(account));
 }

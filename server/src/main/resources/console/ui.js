@@ -88,6 +88,16 @@ export function table(headers, rows = []) {
   return Object.assign(el('div', { class: 'table' }, el('table', {}, head, body)), { add });
 }
 
+const NARROW_PX = 700;
+
+/** Has each table that is too wide for its card wrap its rows, so that no amount is ever out of sight. */
+export function fitTables() {
+  for (const list of document.querySelectorAll('.table')) {
+    list.classList.toggle('wrapped', innerWidth <= NARROW_PX);
+    if (list.scrollWidth > list.clientWidth) list.classList.add('wrapped');
+  }
+}
+
 /** A table of a paged list, with a button that fetches the next page. It opens as many as the reader had open. */
 export async function pagedTable(headers, first, fetchPage, toRow, whenEmpty) {
   if (!first.data.length && !first.next_cursor) return muted(whenEmpty);
