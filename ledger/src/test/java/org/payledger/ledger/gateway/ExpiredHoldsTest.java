@@ -66,6 +66,37 @@ final class ExpiredHoldsTest extends LedgerScript {
     }
 
     @Test
+    void aReadNeedsNoneOfThemReleasedIfFewAreStillOpen() {
+        holdAll();
+        applied(transfer("funding:USD", crowd, 7));
+        applied(new Operation.Hold(crowd, shop, 7, USD, 3600, Metadata.NONE));
+        expire();
+        long records = world.store(0).lastPosition();
+        assertThat(account(crowd).held()).isEqualTo(7);
+        assertThat(world.store(0).lastPosition()).isEqualTo(records);
+    }
+
+    @Test
+    void readsShareOneSeriesOfReleasesIfManyAreStillOpen() {
+        holdAll();
+        applied(transfer("funding:USD", crowd, 1500));
+        world.await(Futures.all(IntStream.range(0, 1500).boxed().toList(),
+                i -> gateway.submit("open" + i, new Operation.Hold(crowd, shop, 1, USD, 3600, Metadata.NONE))));
+        expire();
+        var port = new HoldingPort(world.newPort());
+        var reader = new Gateway(port, gateway.rules(), world::map);
+        var releasing = port.hold(0, Command.Expire.class::isInstance);
+        var first = reader.account(crowd);
+        Runnable goOn = world.await(releasing);
+        var second = reader.account(crowd);
+        world.pass(10_000);
+        assertThat(second).isNotDone();
+        goOn.run();
+        assertThat(world.await(first).orElseThrow().held()).isEqualTo(1500);
+        assertThat(world.await(second).orElseThrow().held()).isEqualTo(1500);
+    }
+
+    @Test
     void aHoldOnAFormerHomeIsNeitherReadNorUsedToProveARefusal() {
         world.endBackfills();
         holdAll();

@@ -167,6 +167,7 @@ final class Forest {
         StagedWrites waiting = staged[tree];
         Memtable memtable = active[tree];
         memtable.expect(term);
+        if (valueLength != Row.DELETED) trees[tree].deleted.put(key, keyLength);
         if (waiting == null || !waiting.offer(key, keyLength, value, valueOffset, valueLength)) {
             drain(tree);
             memtable.put(written[tree].point(key, 0, keyLength), place, value, valueOffset, valueLength);

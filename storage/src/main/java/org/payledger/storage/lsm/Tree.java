@@ -44,6 +44,8 @@ final class Tree {
     final StoreDirectory directory;
     final LsmStorage storage;
     final FaultCount integrity;
+    /** Only for the writer's thread. */
+    final DeletedRanges deleted = new DeletedRanges();
     /** Whether its active memtable is. */
     volatile boolean resident;
 

@@ -157,6 +157,9 @@ public final class Calls {
         }
     }
 
+    /** The release of an account's expired holds on a shard. */
+    private record Expiry(int shard, String account) {}
+
     final RecentRecalls recalls = new RecentRecalls();
 
     private final ShardPort port;
@@ -167,6 +170,7 @@ public final class Calls {
     private final Map<Integer, Command.Pass> passes = new HashMap<>();
     private @Nullable Outbox[] outboxes = {};
     private final Map<Integer, Outbox> recallOutboxes = new HashMap<>();
+    private final Map<Expiry, CompletableFuture<Reply>> expiries = new HashMap<>();
     private VolumePort archive = VolumePort.NONE;
     private long clock;
     long recalled;
@@ -278,8 +282,23 @@ public final class Calls {
     /** Reads what accounts hold. If one has too many expired holds for a read to leave out, it has them released. */
     public CompletableFuture<Reply> readHeld(int shard, Query query) {
         return read(shard, query).thenCompose(reply -> reply instanceof Reply.Unswept(String account)
-                ? writeUntilDone(shard, new Command.Expire(account)).thenCompose(_ -> readHeld(shard, query))
+                ? expire(new Expiry(shard, account)).thenCompose(_ -> readHeld(shard, query))
                 : completedFuture(reply));
+    }
+
+    /** Reads and their retries share one series of commands, since a log entry releases only so many holds for all of them. */
+    private CompletableFuture<Reply> expire(Expiry expiry) {
+        CompletableFuture<Reply> shared = expiries.get(expiry);
+        if (shared != null) return shared;
+        CompletableFuture<Reply> begun = new CompletableFuture<>();
+        expiries.put(expiry, begun);
+        writeUntilDone(expiry.shard, new Command.Expire(expiry.account)).whenComplete((reply, failure) -> {
+            expiries.remove(expiry);
+            if (failure == null) begun.complete(reply);
+            else
+                begun.completeExceptionally(failure);
+        });
+        return begun;
     }
 
     /** Repeats a command that may need several log entries to release an account's expired holds. */

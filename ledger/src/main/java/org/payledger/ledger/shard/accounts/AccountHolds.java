@@ -42,6 +42,12 @@ final class AccountHolds<V> {
         return rows.page(prefix, key -> RowKeys.startsWith(key, prefix) && timeOf(key) <= time, limit);
     }
 
+    /** A page of an account's rows whose time is later than this one. */
+    Rows.Page<V> after(String account, long time) {
+        byte[] prefix = prefix(kind, account);
+        return rows.page(RowKeys.timed(prefix, time + 1, 0), key -> RowKeys.startsWith(key, prefix), ROWS_PER_PAGE);
+    }
+
     static long timeOf(byte[] key) {
         return ByteBuffer.wrap(key).getLong(key.length - RowKeys.POSITION_BYTES - Long.BYTES);
     }

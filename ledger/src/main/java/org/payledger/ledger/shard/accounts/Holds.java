@@ -207,13 +207,14 @@ public final class Holds {
         return done ? Reply.OK : Reply.LATER;
     }
 
-    /** What an account's holds have set aside without those that have expired, or null if too many have to tell. */
+    /** What an account's holds have set aside without those that have expired, or null if there are too many of both kinds to tell. */
     @Nullable
     Exact held(Account account) {
         Exact held = account.sums().held();
         if (held.signum() == 0) return held;
         Exact expired = ages().expiredAmount(account.id());
-        return expired == null ? null : held.subtract(expired);
+        if (expired != null) return held.subtract(expired);
+        return header.follows(RuleVersion.V0_9) ? twoAges.unexpiredAmount(account.id()) : null;
     }
 
     /** Shows a hold as expired even if nothing has released it yet. */

@@ -127,6 +127,19 @@ public final class TwoAges implements HoldAges {
         return page.isLast() ? sum(page.map(Rows.Row::value)) : null;
     }
 
+    /** The sum of an account's holds that have not expired, or null if that would take more than a page to tell. */
+    @Nullable
+    Exact unexpiredAmount(String account) {
+        if (!walk.isComplete()) return null;
+        Map<Long, HoldDues> open = new HashMap<>();
+        for (Rows.Page<HoldDues> page : List.of(byLeastAge.after(account, clock().seen()),
+                byExpiry.after(account, header.clock))) {
+            if (!page.isLast()) return null;
+            page.rows().forEach(row -> open.put(RowKeys.positionOf(row.key()), row.value()));
+        }
+        return sum(List.copyOf(open.values()));
+    }
+
     @Override
     public Exact doubtedAmount(Account account) {
         if (!walk.isComplete()) return account.sums().held();
