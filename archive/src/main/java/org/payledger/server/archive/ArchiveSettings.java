@@ -66,8 +66,10 @@ public record ArchiveSettings(String location, int restoreDays, @Nullable Intege
                 sinceMicros, former, spare);
     }
 
-    public ArchiveSettings evictingNothing() {
-        return new ArchiveSettings(location, restoreDays, FOR_EVER, identity, hasHistory, sinceMicros, former, spare);
+    /** A bucket is in one region, so a cluster that spans several keeps its history on the nodes unless it is told otherwise. */
+    public ArchiveSettings forRegions() {
+        return new ArchiveSettings(location, restoreDays, hotDays == null ? FOR_EVER : hotDays, identity, hasHistory,
+                sinceMicros, former, spare);
     }
 
     public ArchiveSettings withSpare(@Nullable String next) {

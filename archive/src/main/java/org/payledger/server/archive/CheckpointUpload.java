@@ -51,7 +51,8 @@ public final class CheckpointUpload {
         String manifestName = manifest.getFileName().toString();
         listed.add(new Checkpoint.File(manifestName, Files.size(manifest)));
         archive.add(stretch, name,
-                new Checkpoint(described.mark(), described.forcings(), described.node(), manifestName, listed));
+                new Checkpoint(described.mark(), described.forcings(), described.node(), manifestName, listed,
+                        described.volumes()));
     }
 
     /** The files that an import may have uploaded days ago, and that no checkpoint of the cluster has read back since. */

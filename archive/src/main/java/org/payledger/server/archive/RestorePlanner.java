@@ -3,10 +3,12 @@ package org.payledger.server.archive;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -17,6 +19,7 @@ import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Forcing;
 import org.payledger.server.api.Times;
 import org.payledger.server.objects.BadObject;
+import org.payledger.server.volumes.VolumeFiles;
 import org.payledger.storage.files.FileFailures;
 
 /** Works out how one cluster's archive restores a time. It reads only the objects' heads, of many shards at once. */
@@ -275,6 +278,7 @@ public final class RestorePlanner {
             long timeMicros)
             throws IOException {
         long reached = 0;
+        Set<VolumeFiles.Name> volumes = new LinkedHashSet<>(Objects.requireNonNullElse(start.volumes(), List.of()));
         for (long first = name.chunk();;) {
             Chunk.Head head;
             try {
@@ -282,9 +286,11 @@ public final class RestorePlanner {
             } catch (BadObject e) {
                 throw new Hole(e, Math.max(reached, name.timeMicros()));
             }
-            if (head.end().timeMicros() > timeMicros)
-                return new Way(new RestorePoint.Route(stretch, name, first, head.end().floor()), start, reached,
-                        head.end());
+            if (head.end().lastVolume() != null) volumes.add(head.end().lastVolume());
+            if (head.end().timeMicros() > timeMicros) {
+                return new Way(new RestorePoint.Route(stretch, name, first, head.end().floor(),
+                        volumes.isEmpty() ? null : List.copyOf(volumes)), start, reached, head.end());
+            }
             reached = head.end().timeMicros();
             first = head.last() + 1;
         }

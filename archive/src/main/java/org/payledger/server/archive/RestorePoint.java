@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Since;
 import org.payledger.ledger.model.LedgerRules;
@@ -57,8 +58,10 @@ public record RestorePoint(long timeMicros, LedgerRules rules, SlotMap genesis, 
      * How one shard reaches the time: from a checkpoint, through the chunks up to the one that begins at an index.
      *
      * @param floor up to which its records are in volumes
+     * @param volumes those that the checkpoint and the chunks name, or null if they name none
      */
-    public record Route(Stretch stretch, Checkpoint.Name checkpoint, long lastChunk, long floor) {}
+    public record Route(Stretch stretch, Checkpoint.Name checkpoint, long lastChunk, long floor,
+            @Since(9) @Nullable List<VolumeFiles.Name> volumes) {}
 
     /**
      * The cluster that a backup was copied from.
@@ -131,7 +134,9 @@ public record RestorePoint(long timeMicros, LedgerRules rules, SlotMap genesis, 
         List<BadObject> gaps = new ArrayList<>();
         for (int shard = 0; replays != null && shard < shards(); shard++) {
             try {
-                new VolumeFiles(store, rules.ledgerId(), shard).requireUpTo(replays.shards.get(shard).floor);
+                Route route = replays.shards.get(shard);
+                new VolumeFiles(store, rules.ledgerId(), shard).requireUpTo(route.floor,
+                        Objects.requireNonNullElse(route.volumes, List.of()));
             } catch (BadObject e) {
                 gaps.add(e);
             }

@@ -7,6 +7,7 @@ import org.payledger.codec.Since;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Forcing;
 import org.payledger.server.archive.ArchiveSettings.Days;
+import org.payledger.server.volumes.VolumeFiles;
 
 /**
  * What a restore must know of a shard at the end of a chunk, without replaying it. The time and the slots may be from a little
@@ -21,10 +22,11 @@ import org.payledger.server.archive.ArchiveSettings.Days;
  * @param restores how often the ledger has been restored, which only shard 0 knows
  * @param slots as the cluster map had them. Only shard 0 says
  * @param days the same
+ * @param lastVolume the one that ends at the floor. Null if there is none, or before cluster version 9
  */
 public record Standing(long timeMicros, long position, long floor, List<Growth> growth, int founded,
         List<Forcing> forcings, List<Long> forcedMicros, int restores, @Nullable SlotMap slots,
-        @Since(Days.FIRST_VERSION) @Nullable Days days) {
+        @Since(Days.FIRST_VERSION) @Nullable Days days, @Since(9) VolumeFiles.@Nullable Name lastVolume) {
     private static final int MAX_GROWTHS = 16;
 
     /** That a shard knew of so many shards, at the earliest from a time on. */
@@ -32,6 +34,12 @@ public record Standing(long timeMicros, long position, long floor, List<Growth> 
 
     public Standing {
         if (growth.isEmpty()) throw new IllegalArgumentException("a shard knows at least of itself");
+    }
+
+    public Standing(long timeMicros, long position, long floor, List<Growth> growth, int founded,
+            List<Forcing> forcings,
+            List<Long> forcedMicros, int restores, @Nullable SlotMap slots, @Nullable Days days) {
+        this(timeMicros, position, floor, growth, founded, forcings, forcedMicros, restores, slots, days, null);
     }
 
     public int shardsKnown() {
@@ -47,11 +55,11 @@ public record Standing(long timeMicros, long position, long floor, List<Growth> 
             all.set(0, new Growth(all.getFirst().shards(), 0));
         }
         return new Standing(Math.max(before.timeMicros, endMicros), position, floor, all, founded, forcings,
-                forcedMicros, restores, before.slots, days);
+                forcedMicros, restores, before.slots, days, lastVolume);
     }
 
     public Standing withSlots(@Nullable SlotMap later) {
-        return new Standing(timeMicros, position, floor, growth, founded, forcings, forcedMicros, restores, later,
-                days);
+        return new Standing(timeMicros, position, floor, growth, founded, forcings, forcedMicros, restores, later, days,
+                lastVolume);
     }
 }

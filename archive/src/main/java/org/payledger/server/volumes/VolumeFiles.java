@@ -5,12 +5,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -113,15 +115,24 @@ public record VolumeFiles(ObjectStore store, long ledgerId, int shard, boolean i
                 .toList();
     }
 
-    /** Throws {@link BadObject} unless some volumes here follow each other from the first record up to a floor. */
-    public void requireUpTo(long floor) throws IOException {
+    /**
+     * Throws {@link BadObject} unless some volumes here follow each other from the first record up to a floor.
+     *
+     * @param own must be here themselves, since another history of the ledger may have evicted the same positions
+     */
+    public void requireUpTo(long floor, List<Name> own) throws IOException {
         NavigableSet<Long> ends = new TreeSet<>(List.of(0L));
-        for (Name volume : list()) {
+        List<Name> held = list();
+        for (Name volume : held) {
             if (volume.first <= floor && ends.contains(volume.first - 1)) lastOf(volume).ifPresent(ends::add);
         }
         if (!ends.contains(floor))
             throw BadObject.lacking(store, folder().path(),
                     "the volume with record " + (ends.headSet(floor).last() + 1));
+        Set<Name> found = new HashSet<>(held);
+        for (Name volume : own) {
+            if (!found.contains(volume)) throw BadObject.missing(store, folder().path() + volume.root());
+        }
     }
 
     /** Empty if its root is missing, and the spare is of no use. */

@@ -92,7 +92,7 @@ final class RestorePlannerTest {
         log(1, FORCED, 1000, List.of(SECONDS.toMicros(995)), known);
         log(0, FORCED, 1000, List.of(SECONDS.toMicros(500)), known);
         archive.shard(0).add(FORCED, new Checkpoint.Name(0, SECONDS.toMicros(500), 1),
-                new Checkpoint(LogMark.START, known, -1, null, List.of()));
+                new Checkpoint(LogMark.START, known, -1, null, List.of(), null));
 
         var planner = new RestorePlanner(archive, Runnable::run, _ -> {});
         assertThat(planner.newest().point().timeMicros()).isEqualTo(SECONDS.toMicros(500) - 1);
@@ -115,7 +115,7 @@ final class RestorePlannerTest {
                         List.of(), 0, null, null));
         log(2, FORCED, 1000, List.of(1L), known);
         archive.shard(2).add(FORCED, new Checkpoint.Name(0, SECONDS.toMicros(checkpointSeconds) + 2, 1),
-                new Checkpoint(LogMark.START, known, -1, null, List.of()));
+                new Checkpoint(LogMark.START, known, -1, null, List.of(), null));
 
         var planner = new RestorePlanner(archive, Runnable::run, _ -> {});
         assertThat(planner.newest().point().timeMicros()).isEqualTo(SECONDS.toMicros(900) - 1);

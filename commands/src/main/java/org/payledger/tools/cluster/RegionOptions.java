@@ -34,7 +34,7 @@ public final class RegionOptions {
         ArchiveSettings archive = empty.archive();
         try {
             return empty.withRegions(order)
-                    .withArchive(archive == null || archive.hotDays() != null ? archive : archive.evictingNothing());
+                    .withArchive(archive == null ? null : archive.forRegions());
         } catch (IllegalArgumentException e) {
             throw new CommandFailure(String.valueOf(e.getMessage()));
         }

@@ -113,7 +113,7 @@ public final class Node {
         maps = environment.maps();
         loop = loops.first();
         volumes = new Volumes(environment.archiving(), environment.directory().root(),
-                () -> maps.current().rules().ledgerId(), environment.registry());
+                maps::current, environment.registry());
         clock = new MedianClock(network.self(), loop::wallMicros, loop::nanoTime);
         var firstTime = new FirstTime(() -> background().call(gateway -> gateway.tick(0)), loop::nanoTime);
         var digests = new DigestExchange(network, maps.current().replicas());

@@ -37,6 +37,7 @@ import org.slf4j.LoggerFactory;
 final class AwaitedImport {
     private static final Logger LOG = LoggerFactory.getLogger(AwaitedImport.class);
     private static final Duration POLL = Duration.ofMillis(250);
+    private static final Duration ASK_EVERY = Duration.ofSeconds(5);
 
     private final NodeDirectory directory;
     private final int node;
@@ -45,6 +46,7 @@ final class AwaitedImport {
     private final CountDownLatch ended = new CountDownLatch(1);
     private volatile @Nullable States copied;
     private volatile @Nullable Failures failures;
+    private long askedNanos = System.nanoTime();
 
     private record Failures(States of, int count, String complaint) {}
 
@@ -59,9 +61,8 @@ final class AwaitedImport {
     static void take(NodeDirectory directory, int node, ClusterMap map) throws IOException {
         if (Files.notExists(directory.awaitedImport())) return;
         Location location = Objects.requireNonNull(map.archive()).from(directory.root());
-        LOG.info("This node serves nothing until `payledger import finish` has run. It copies the import from {}."
-                + " If the cluster is already serving, and that archive is gone, stop this node, empty {} and start it again",
-                location, directory.data());
+        LOG.info("This node serves nothing until `payledger import finish` has run. It copies the import from {}",
+                location);
         try (ObjectStore store = location.open(); ExecutorService threads = Executors.newCachedThreadPool()) {
             new AwaitedImport(directory, node, map, store).await(threads);
         } catch (InterruptedException _) {
@@ -80,13 +81,33 @@ final class AwaitedImport {
         try {
             for (String complaint = "";; Thread.sleep(POLL)) {
                 try {
-                    if (step(threads)) return;
+                    if (isTooLate() || step(threads)) return;
                 } catch (IOException e) {
                     complaint = warn("Could not copy the import", e, complaint);
                 }
             }
         } finally {
             ended.countDown();
+        }
+    }
+
+    /**
+     * Whether this disk is from before a cut-over that the archive no longer shows. A shard starts only with all its founders, so
+     * if others serve this node's shards, it catches up from them as any node with an old disk does.
+     */
+    private boolean isTooLate() throws IOException, InterruptedException {
+        if (System.nanoTime() - askedNanos < ASK_EVERY.toNanos()) return false;
+        askedNanos = System.nanoTime();
+        if (archiveShowsItsEnd() || !PeerHealth.othersServeShardsOf(node, map, directory)) return false;
+        LOG.warn("The cluster serves already, so this node leaves the import, and catches up from its peers");
+        return true;
+    }
+
+    private boolean archiveShowsItsEnd() {
+        try {
+            return imported.finished().isPresent();
+        } catch (IOException _) {
+            return false;
         }
     }
 

@@ -61,7 +61,7 @@ public record CertificateExpiry(Instant time) {
     }
 
     /** The file may hold a key too, which the JDK's reader would not pass over. */
-    private static List<X509Certificate> certificatesIn(Path file) throws IOException, CertificateException {
+    static List<X509Certificate> certificatesIn(Path file) throws IOException, CertificateException {
         String blocks = CERTIFICATE.matcher(new String(Disk.read(file), ISO_8859_1)).results().map(MatchResult::group)
                 .collect(Collectors.joining("\n"));
         if (blocks.isEmpty()) throw new CertificateException(file + " holds no certificate");

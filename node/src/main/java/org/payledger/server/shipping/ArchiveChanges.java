@@ -46,7 +46,7 @@ public record ArchiveChanges(@Nullable String location, @Nullable Integer restor
     private CompletableFuture<Void> tryOutSpare(Archiver archiver, ClusterMap known) {
         if (spare == null && location == null) return Chore.DONE;
         if (location == null && known.archive() == null) throw new Problem(422, "cluster_change_refused", NO_ARCHIVE);
-        ArchiveSettings next = over(known.archive());
+        ArchiveSettings next = over(known);
         String tried = spare != null ? spare : next.spare();
         if (tried == null || tried.equals(NO_SPARE) || tried.equals(next.location())) return Chore.DONE;
         return archiver.tryOutSpare(tried, next.location()).exceptionally(failure -> {
@@ -76,19 +76,19 @@ public record ArchiveChanges(@Nullable String location, @Nullable Integer restor
 
     private CompletableFuture<UnaryOperator<ClusterMap>> prepareArchive(Archiver archiver, ClusterMap known,
             BackgroundGateway ledger) {
-        if (location == null) return completedFuture(map -> map.withArchive(over(map.archive())));
-        return archiver.tryOut(over(known.archive())).exceptionally(failure -> {
+        if (location == null) return completedFuture(map -> map.withArchive(over(map)));
+        return archiver.tryOut(over(known)).exceptionally(failure -> {
             throw new Problem(422, "cluster_change_refused",
                     "the node cannot write to the archive: " + Destination.reasonOf(failure));
         }).thenCompose(identity -> ledger.call(gateway -> gateway.tick(0)).thenApply(now -> map -> {
             ArchiveSettings old = map.archive();
             if (map.clusterVersion() < Gateway.VERSION_7) {
                 // Such a map cannot say when the archive was set, so an old log there could pass for the present one.
-                if (old != null && old.location().equals(location)) return map.withArchive(over(old));
+                if (old != null && old.location().equals(location)) return map.withArchive(over(map));
                 throw new IllegalArgumentException(
                         "an archive cannot be set or moved during an upgrade: run `payledger cluster finalize` first");
             }
-            ArchiveSettings next = over(old).withIdentity(identity);
+            ArchiveSettings next = over(map).withIdentity(identity);
             return map.withArchive(old != null && old.isKeptBy(next) ? next : next.after(old, now));
         }));
     }
@@ -105,15 +105,19 @@ public record ArchiveChanges(@Nullable String location, @Nullable Integer restor
         return map.withArchive(null);
     }
 
-    private ArchiveSettings over(@Nullable ArchiveSettings old) {
+    private ArchiveSettings over(ClusterMap map) {
+        ArchiveSettings old = map.archive();
         if (old == null) {
             if (location == null) throw new IllegalArgumentException(NO_ARCHIVE);
-            return new ArchiveSettings(location, requireNonNullElse(restoreDays, ArchiveSettings.DEFAULT_RESTORE_DAYS),
-                    hotDays);
+            var first = new ArchiveSettings(location,
+                    requireNonNullElse(restoreDays, ArchiveSettings.DEFAULT_RESTORE_DAYS), hotDays);
+            return map.regions() == null ? first : first.forRegions();
         }
         String next = requireNonNullElse(location, old.location());
-        return new ArchiveSettings(next, requireNonNullElse(restoreDays, old.restoreDays()),
+        var kept = new ArchiveSettings(next, requireNonNullElse(restoreDays, old.restoreDays()),
                 hotDays == null ? old.hotDays() : hotDays, next.equals(old.location()) ? old.identity() : null,
                 old.hasHistory(), old.sinceMicros(), old.former(), next.equals(old.spare()) ? null : old.spare());
+        // A move from a directory to a bucket would change the default.
+        return map.regions() != null && old.daysOnNodes() == null ? kept.forRegions() : kept;
     }
 }

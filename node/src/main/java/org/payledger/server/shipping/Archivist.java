@@ -10,6 +10,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.LogMark;
+import org.payledger.ledger.protocol.Volume;
+import org.payledger.ledger.shard.state.Catalogue;
+import org.payledger.ledger.shard.state.Header;
+import org.payledger.ledger.shard.state.RuleVersion;
+import org.payledger.ledger.store.StoreReader;
 import org.payledger.runtime.Loop;
 import org.payledger.server.archive.Checkpoint;
 import org.payledger.server.archive.CheckpointUpload;
@@ -18,6 +23,7 @@ import org.payledger.server.archive.ShardArchive;
 import org.payledger.server.archive.Stretch;
 import org.payledger.server.cluster.Chore;
 import org.payledger.server.host.ShardHost;
+import org.payledger.server.volumes.VolumeFiles;
 import org.payledger.storage.files.Disk;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -104,12 +110,21 @@ final class Archivist {
             if (!wanted.stretch().isInLineageOf(mark) || mark.index() < wanted.chunk() - 1)
                 return Optional.<Export>empty();
             return Optional.of(new Export(new Checkpoint.Name(mark.index(), shard.clock(), wanted.chunk()),
-                    new Checkpoint(mark, shard.forcings(), self, null, List.of()), store.export(state)));
+                    new Checkpoint(mark, shard.forcings(), self, null, List.of(), volumesIn(store)),
+                    store.export(state)));
         }).exceptionally(_ -> Optional.empty()).thenCompose(found -> found.map(export -> export.written
                 .thenCompose(_ -> loop.offload(Loop.Workers.BACKGROUND, () -> {
                     CheckpointUpload.run(archive, wanted.stretch(), export.name, export.described, state);
                     return new Notice.Answer(Notice.State.DONE, prune(archive, destination, wanted, export.name));
                 }))).orElse(CompletableFuture.completedFuture(Notice.Answer.UNABLE)));
+    }
+
+    /** An earlier release could not read a checkpoint that lists them. */
+    private static @Nullable List<VolumeFiles.Name> volumesIn(StoreReader rows) {
+        List<Volume> volumes = new Catalogue(rows).volumes();
+        return volumes.isEmpty() || !Header.rulesIn(rows).atLeast(RuleVersion.V0_9)
+                ? null
+                : volumes.stream().map(VolumeFiles.Name::of).toList();
     }
 
     private static @Nullable String prune(ShardArchive archive, Destination destination, Notice.Wanted wanted,

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.payledger.codec.Codec;
 import org.payledger.consensus.LogMark;
+import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.Register;
 import org.payledger.ledger.model.ShardStatus;
 import org.payledger.ledger.shard.Shard;
@@ -18,6 +19,7 @@ import org.payledger.server.archive.Standing;
 import org.payledger.server.auth.KeyTable;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.host.ShardHost;
+import org.payledger.server.volumes.VolumeFiles;
 
 /**
  * A place in a leader's log at which a chunk can end, with what the shard was like there.
@@ -30,11 +32,14 @@ record Mark(LogMark log, Standing standing, Supplier<List<String>> revoked, long
         ShardStatus status = shard.status();
         boolean isFirst = host.number() == 0;
         byte[] keys = isFirst ? store.get(Table.REGISTERS, RowKeys.register(KeyTable.REGISTER)) : null;
-        var standing = new Standing(shard.clock(), status.lastPosition(), new Catalogue(store).floor(),
+        var catalogue = new Catalogue(store);
+        boolean namesVolume = catalogue.floor() > 0 && map.clusterVersion() >= Gateway.VERSION_9;
+        var standing = new Standing(shard.clock(), status.lastPosition(), catalogue.floor(),
                 List.of(new Standing.Growth(status.shardsKnown(), 0)), map.slotsAmongFounded().shards(),
                 shard.forcings(), ForcedTimes.in(store, shard.forcedQuorums()),
                 isFirst ? RestoredShard.restoresOf(store) : 0, isFirst ? map.slots() : null,
-                isFirst ? Days.of(map.archive(), map.clusterVersion()) : null);
+                isFirst ? Days.of(map.archive(), map.clusterVersion()) : null,
+                namesVolume ? VolumeFiles.Name.of(catalogue.volumeOf(catalogue.floor())) : null);
         return new Mark(host.replica().appliedLog().end(), standing,
                 () -> keys == null ? List.of() : KeyTable.of(Codec.of(Register.class).decode(keys)).revoked(),
                 host.loop().nanoTime());

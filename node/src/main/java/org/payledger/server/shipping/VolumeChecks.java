@@ -51,7 +51,8 @@ final class VolumeChecks {
     /** A sentence for an operator. */
     Optional<String> problem() {
         return faults.values().stream().findFirst().map(bad -> "Archived history cannot be read: " + bad.getMessage()
-                + ". Copy it back from a backup. `payledger verify --history` names every such object");
+                + ". If the archive cannot be written, put that right, and the nodes repair it from its spare."
+                + " Otherwise copy it back from a backup. `payledger verify --history` names every such object");
     }
 
     /** @param led the catalogues of the shards that this node leads */

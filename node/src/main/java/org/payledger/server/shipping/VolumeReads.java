@@ -15,7 +15,7 @@ import org.payledger.ledger.gateway.calls.VolumePort;
 import org.payledger.ledger.protocol.Subject;
 import org.payledger.ledger.protocol.Volume;
 import org.payledger.runtime.Loop;
-import org.payledger.server.objects.BadObject;
+
 import org.payledger.server.volumes.VolumeReader;
 
 /**
@@ -33,6 +33,7 @@ final class VolumeReads implements VolumePort {
     private final class Read extends CompletableFuture<List<Subject>> {
         final List<Volume> sources;
         final Function<LongFunction<Subject>, List<Subject>> reads;
+        private @Nullable Volume source;
         private @Nullable VolumeReader reader;
 
         Read(List<Volume> sources, Function<LongFunction<Subject>, List<Subject>> reads) {
@@ -42,12 +43,13 @@ final class VolumeReads implements VolumePort {
 
         List<Subject> run() {
             return reads.apply(position -> {
-                if (reader == null || !reader.era().covers(position))
-                    reader = volumes.reader(sourceOf(position));
+                if (source == null || reader == null || !source.era().covers(position)) {
+                    source = sourceOf(position);
+                    reader = volumes.reader(source);
+                }
                 try {
-                    return reader.read(position);
+                    return volumes.read(reader, source, position);
                 } catch (IOException e) {
-                    if (e instanceof BadObject bad) volumes.met(sourceOf(position), bad);
                     throw new UncheckedIOException(e);
                 }
             });

@@ -7,15 +7,18 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.calls.VolumePort;
 import org.payledger.ledger.protocol.Subject;
 import org.payledger.ledger.protocol.Volume;
 import org.payledger.runtime.Loop;
+import org.payledger.server.archive.ArchiveSettings;
+import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.objects.BadObject;
 import org.payledger.server.objects.Location;
 import org.payledger.server.objects.ObjectStore;
@@ -34,14 +37,14 @@ public final class Volumes {
     private final VolumeCache cache = new VolumeCache(CACHE_BYTES);
     private final Function<Location, ObjectStore> opener;
     private final Path nodeDirectory;
-    private final LongSupplier ledgerId;
+    private final Supplier<ClusterMap> map;
     private final Map<Volume, BadObject> suspects = new LinkedHashMap<>();
     private @Nullable String logged;
 
-    public Volumes(Archiving archiving, Path nodeDirectory, LongSupplier ledgerId, MeterRegistry registry) {
+    public Volumes(Archiving archiving, Path nodeDirectory, Supplier<ClusterMap> map, MeterRegistry registry) {
         opener = location -> new MeteredStore(archiving.stores().apply(location), registry);
         this.nodeDirectory = nodeDirectory;
-        this.ledgerId = ledgerId;
+        this.map = map;
     }
 
     /** For a gateway on a loop. */
@@ -51,7 +54,7 @@ public final class Volumes {
 
     /** It does not block. */
     public VolumeFiles at(String location, int shard) {
-        return new VolumeFiles(storeAt(location), ledgerId.getAsLong(), shard);
+        return new VolumeFiles(storeAt(location), map.get().rules().ledgerId(), shard);
     }
 
     /** It does not block, and the store stays open. */
@@ -95,17 +98,40 @@ public final class Volumes {
     }
 
     VolumeReader reader(Volume volume) {
-        return new VolumeReader(at(volume.location(), volume.shard()), volume, cache, false);
+        return readerOf(at(volume.location(), volume.shard()), volume);
     }
 
     /** Reads an evicted transaction. It blocks. */
     public Subject read(Volume volume, long position) throws IOException {
+        return read(reader(volume), volume, position);
+    }
+
+    /** The same with a {@link #reader} that is kept. If that meets a bad object, any sound copy will do, since a repair may be impossible. */
+    Subject read(VolumeReader first, Volume volume, long position) throws IOException {
         try {
-            return reader(volume).read(position);
-        } catch (BadObject e) {
-            met(volume, e);
-            throw e;
+            return first.read(position);
+        } catch (BadObject fault) {
+            met(volume, fault);
+            for (VolumeFiles copy : sparesOf(volume)) {
+                try {
+                    return readerOf(copy, volume).read(position);
+                } catch (IOException again) {
+                    fault.addSuppressed(again);
+                }
+            }
+            throw fault;
         }
+    }
+
+    private List<VolumeFiles> sparesOf(Volume volume) {
+        VolumeFiles beside = at(volume.location(), volume.shard()).spares();
+        ArchiveSettings archive = map.get().archive();
+        String spare = archive == null ? null : archive.spare();
+        return spare == null ? List.of(beside) : List.of(beside, at(spare, volume.shard()));
+    }
+
+    private VolumeReader readerOf(VolumeFiles files, Volume volume) {
+        return new VolumeReader(files, volume, cache, false);
     }
 
     /** Reports an object that a reader has found missing or damaged, for the {@link VolumeChecks}. */

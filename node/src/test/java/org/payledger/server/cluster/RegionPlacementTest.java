@@ -120,7 +120,7 @@ final class RegionPlacementTest {
     void theStatusWarnsOfHistoryThatOnlyOneBucketWouldHold() {
         var bucket = new ArchiveSettings("s3://ledger/prod", 30);
         assertThat(RegionStatus.toDo(stretched(3, 1).withArchive(bucket))).hasSize(1);
-        assertThat(RegionStatus.toDo(stretched(3, 1).withArchive(bucket.evictingNothing()))).isEmpty();
+        assertThat(RegionStatus.toDo(stretched(3, 1).withArchive(bucket.forRegions()))).isEmpty();
         assertThat(RegionStatus.toDo(stretched(3, 1).withArchive(bucket.withSpare("s3://other")))).isEmpty();
         assertThat(RegionStatus.toDo(founded(3, 3, 1, 3).withArchive(bucket))).isEmpty();
     }

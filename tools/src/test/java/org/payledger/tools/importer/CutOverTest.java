@@ -4,13 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,6 +28,7 @@ import org.payledger.server.archive.Checkpoint;
 import org.payledger.server.archive.CheckpointUpload;
 import org.payledger.server.archive.ImportedStates.States;
 import org.payledger.server.archive.Stretch;
+import org.payledger.server.cluster.Maps;
 import org.payledger.server.objects.Location;
 import org.payledger.server.process.WaitingNode;
 import org.payledger.storage.files.Disk;
@@ -87,7 +94,8 @@ class CutOverTest {
             damageUploads(move, new WorkDirectory(move.work()).settled());
 
             CheckpointUpload.run(cluster.imported().archive().shard(0), Stretch.after(LogMark.START, 0),
-                    new Checkpoint.Name(0, 1, 1), new Checkpoint(LogMark.START, List.of(), 0, null, List.of()), state);
+                    new Checkpoint.Name(0, 1, 1), new Checkpoint(LogMark.START, List.of(), 0, null, List.of(), null),
+                    state);
 
             assertThatCode(() -> cluster.imported().filesOf(0).update(root.resolve("fetched"), manifest))
                     .as("a restore's fetch").doesNotThrowAnyException();
@@ -170,6 +178,30 @@ class CutOverTest {
         try (WaitingNode node = start(move, 0)) {
             assertThat(move.finish(1).status()).isZero();
             node.awaitFounding();
+        }
+    }
+
+    @Test
+    void aNodeFromBeforeTheCutOverStopsWaitingOnceItsPeersServeThoughTheArchiveIsGone() throws Exception {
+        Move move = Move.begin(root, 3, 1);
+        Disk.deleteTree(move.archive());
+        var health = new AtomicInteger(503);
+        var asked = new Semaphore(0);
+        int port = Maps.read(new ClusterDirectory(move.dir()).mapFile()).member(0).http().port();
+        HttpServer peer = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 0, "/health",
+                exchange -> {
+                    try (exchange) {
+                        exchange.sendResponseHeaders(health.getAndSet(200), -1);
+                    }
+                    asked.release();
+                });
+        peer.start();
+        try (WaitingNode node = start(move, 2)) {
+            assertThat(asked.tryAcquire(2, 1, TimeUnit.MINUTES)).as("it asks again after a 503").isTrue();
+            node.awaitFounding();
+            assertThat(new ClusterDirectory(move.dir()).node(2).awaitedImport()).doesNotExist();
+        } finally {
+            peer.stop(0);
         }
     }
 

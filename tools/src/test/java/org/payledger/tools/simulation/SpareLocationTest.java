@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -14,9 +15,11 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.shard.state.Catalogue;
 import org.payledger.server.shipping.ArchiveChanges;
 import org.payledger.tools.chaos.history.Operation.ReadPage;
+import org.payledger.tools.chaos.history.Operation.Transfer;
 import tools.jackson.databind.JsonNode;
 
 /** Old history outlasts its archive's bucket if the cluster has a spare location. */
@@ -98,6 +101,59 @@ final class SpareLocationTest {
         archive.store.namesWith(".piece").forEach(archive.store.objects::remove);
         archive.passDays(0, 0);
         assertThat(entries()).isEqualTo(entries);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRequestReadsASoundCopyThoughTheArchiveCannotBeMended(boolean areBothBad) {
+        String entries = entries();
+        if (areBothBad) setSpare(SPARE);
+        evict();
+        archive.script.runFor(10);
+        List<String> lost = archive.store.namesWith(".piece").stream()
+                .filter(name -> areBothBad || name.contains("/shard-")).toList();
+        assertThat(lost).isNotEmpty();
+        archive.bucket.apart.put(FIRST, _ -> archive.store.failing(() -> {
+            lost.forEach(archive.store.objects::remove);
+            return SimulatedStore.Luck.ANSWERED;
+        }, _ -> {}));
+        archive.passDays(0, 0);
+        assertThat(entries()).isEqualTo(entries);
+    }
+
+    /** A drill that shares the archive may evict the same records, with other contents. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRestoreDoesNotTakeAnotherHistorysVolumeForItsOwn(boolean isBeforeACheckpoint) throws IOException {
+        try (var drill = new ArchiveScript(Plan.calm())) {
+            drill.script.callers.await(new Transfer("deposit-0", "funding:USD", "ann", 2, "USD"));
+            drill.bucket.evictAfter = Duration.ofSeconds(1);
+            drill.passDays(0, 0);
+            evict();
+            if (isBeforeACheckpoint) {
+                archive.bucket.checkpointEvery = Duration.ofSeconds(5);
+                archive.passDays(0, 0);
+            }
+            assertThat(archive.planner().newest().point().gapsIn(archive.store)).isEmpty();
+            List<String> own = archive.store.namesWith("ledger-");
+            own.forEach(archive.store.objects::remove);
+            drill.store.namesWith("ledger-")
+                    .forEach(name -> archive.store.objects.put(name, drill.store.objects.get(name)));
+            assertThat(archive.store.namesWith("ledger-")).hasSameSizeAs(own).isNotEqualTo(own);
+
+            assertThat(archive.planner().newest().point().gapsIn(archive.store)).as("the missing volumes").isNotEmpty();
+        }
+    }
+
+    @Test
+    void historyStaysOnTheNodesOfRegionsThatGetAnArchiveLater() {
+        try (var script = new Script(1, Plan.calm().inRegions())) {
+            var node = script.node(0).node();
+            var change = new ArchiveChanges(FIRST, null, null).prepare(node.archiver(), script.cluster.map(),
+                    node.background());
+            script.cluster.demand("the trial of the archive", change::isDone);
+            assertThat(requireNonNull(change.join().apply(script.cluster.map()).archive()).daysOnNodes()).isNull();
+        }
     }
 
     @Test
