@@ -34,3 +34,7 @@ On three real nodes, one was stopped with SIGSTOP while it had 24 refunds in han
 On a node with a `stripe` section, a notification that names a charge makes four reads of the index, and two more if the charge has a file with a payment. It gets 503 while those shards are down. An unlabelled charge's refund makes a second search. None of this was timed.
 
 A file holds 500 events at most, and is kept for good, as before. So is the new row, which is written only for an unlabelled charge with something waiting, or for a notification that itself waits. Letting them expire needs a way to delete rows of the index, which was not built.
+
+## Later
+
+The second look and the single name were replaced by [a rule for every order](stripe-in-any-order.md).

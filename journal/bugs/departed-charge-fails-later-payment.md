@@ -17,4 +17,4 @@ that waited of that charge. The failure still applies if the payment came first.
 **Cost.** A new field of a charge.
 
 **What is left.** No search finds a charge that waits with an open hold whose key has expired, if all its events came
-before that hold. If it is relabelled, it moves, and a `contradiction` says to void the hold.
+before that hold. If it is relabelled, it moves, and a `contradiction` says to void the hold. [That ended](authorised-charge-loses-its-payment.md) with cluster version 9.

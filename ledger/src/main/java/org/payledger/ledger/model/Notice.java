@@ -20,6 +20,7 @@ public sealed interface Notice {
     static @Nullable Charge chargeOf(Notice notice) {
         return switch (notice) {
             case Plain _ -> null;
+            case Authorized authorized -> authorized.charge;
             case Processing processing -> processing.charge;
             case Captured captured -> captured.charge;
             case Failed failed -> failed.charge;
@@ -34,7 +35,7 @@ public sealed interface Notice {
             case Plain plain -> plain.fact;
             case Refund refund -> refund.fact;
             case Dispute dispute -> dispute.fact;
-            case Processing _,Captured _,Failed _ -> null;
+            case Authorized _,Processing _,Captured _,Failed _ -> null;
         };
     }
 
@@ -60,7 +61,7 @@ public sealed interface Notice {
 
     /** Whether it says that the processor has taken money, as a refund or a dispute implies too. */
     default boolean collects() {
-        return !(this instanceof Processing || this instanceof Failed || isDismissal()
+        return !(this instanceof Authorized || this instanceof Processing || this instanceof Failed || isDismissal()
                 || (this instanceof Plain plain && plain.fact.type() == Fact.Type.PAYMENT_FAILED));
     }
 
@@ -95,6 +96,16 @@ public sealed interface Notice {
         @Override
         public String describe() {
             return fact.plain().describe();
+        }
+    }
+
+    /** A charge names the sale, and has moved nothing yet. It only lets a search by that charge find the sale, and is never recorded or listed. */
+    @Tag(7)
+    @Since(9)
+    record Authorized(Charge charge) implements Notice {
+        @Override
+        public String describe() {
+            return "the authorisation of " + charge.describe();
         }
     }
 

@@ -73,9 +73,9 @@ public final class Traits {
             case Query.Timeline _,Query.SealAt _,Query.Indexed _,Query.Summing _,Query.ChargeIndex _ -> true;
             case Query.ChargeFile _,Query.ListedUse _,Query.Entries _,Query.EarlierEntries _,Query.Records _ -> true;
             case Query.Cases _,Query.GetRegister _,Query.HomeAndSales _,Query.PartAndSales _ -> true;
-            case Query.Reservations _,Query.Packed _,Query.FormerHomes _ -> true;
+            case Query.Reservations _,Query.Packed _,Query.FormerHomes _,Query.ParkedNotices _ -> true;
             case Query.Recount _,Query.Status _,Query.Debtors _,Query.IdleParts _,Query.ParkedKeys _ -> false;
-            case Query.ParkedNotices _,Query.Referrals _,Query.Overdue _,Query.Backfill _,Query.Leaving _ -> false;
+            case Query.Referrals _,Query.Overdue _,Query.Backfill _,Query.Leaving _ -> false;
             case Query.Horizon _,Query.Ties _,Query.Moves _,Query.MilestonesOf _,Query.NextToDiscard _ -> false;
             case Query.RivalRows _,Query.Doubts _,Query.ImpliedReservations _,Query.RivalResults _ -> false;
             case Query.UnindexedRecords _,Query.Evictable _ -> false;

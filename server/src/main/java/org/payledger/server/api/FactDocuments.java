@@ -60,6 +60,7 @@ final class FactDocuments {
         json.name("fact").startObject();
         switch (notice) {
             case Notice.Plain plain -> fact(json, plain.fact());
+            case Notice.Authorized _ -> throw new IllegalStateException("an authorisation is never recorded");
             case Notice.Processing _ -> json.field("type", "payment.processing");
             case Notice.Captured _ -> fact(json, Fact.SUCCEEDED);
             case Notice.Failed _ -> fact(json, Fact.FAILED);

@@ -235,6 +235,14 @@ final class ChargeFile {
                 .map(Entry::adjustment).flatMap(one -> one.notice(charge(one.currency())).stream()).findFirst());
     }
 
+    /** What lets the charge be found from the payment that its key has yet to make, if it has nothing else to tell. */
+    Optional<Notice> authorisation() {
+        boolean isOpen = state.stage() == ChargeState.Stage.AUTHORIZED && !state.declined();
+        return isOpen && name != null && name.byKey() && payment.isEmpty() && !id.isEmpty() && state.created() > 0
+                ? Optional.of(new Notice.Authorized(charge(state.currency(), vouched)))
+                : Optional.empty();
+    }
+
     /** The notices that may have been sent under an earlier name, as far as they show in an exception. */
     List<String> described() {
         Charge charge = charge(state.currency());

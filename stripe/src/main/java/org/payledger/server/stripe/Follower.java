@@ -237,6 +237,7 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
         PaymentName name = file.payment.isEmpty() ? file.name : new PaymentName(file.payment, false);
         if (name == null) return Result.IGNORED;
         List<Delivery> deliveries = saving == Saving.APPLIED ? List.of(Delivery.APPLIED) : send(name, notices);
+        if (hasVersion9()) file.authorisation().ifPresent(notice -> send(name, List.of(notice)));
         // Whichever of them makes a payment, its notification confirms that, so all else must be waiting there too.
         if (file.candidates != null && file.lacksPayment()) {
             file.candidates.provisional().stream().filter(other -> !other.equals(name))

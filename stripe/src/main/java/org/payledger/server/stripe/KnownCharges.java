@@ -6,6 +6,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.calls.Page;
 import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.tracking.Tracked;
 import org.payledger.server.routing.BackgroundGateway;
 
@@ -20,6 +21,10 @@ record KnownCharges(BackgroundGateway ledger) {
         return Stream.iterate(Optional.of(page(charge, Optional.empty())), Optional::isPresent,
                 page -> page.map(Page::nextCursor).map(cursor -> page(charge, Optional.of(cursor))))
                 .flatMap(page -> page.orElseThrow().data().stream());
+    }
+
+    Stream<Recorded> holdsToldOf(String charge) {
+        return ledger.call(gateway -> gateway.searches().holdsToldOf(charge, PAGE_ROWS)).join().data().stream();
     }
 
     /**

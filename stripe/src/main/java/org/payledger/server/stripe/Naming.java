@@ -38,6 +38,8 @@ final class Naming {
     private final ChargeFile file;
     /** A notice that earlier events may have sent under the file's name. */
     private @Nullable Notice told;
+    /** Whether an earlier event gave the file its name. */
+    private final boolean wasNamed;
     /** The label in a late event, which a later edit has replaced. */
     private @Nullable PaymentName replaced;
     /** Whether the label of the event in hand is known to be the charge's latest. */
@@ -48,6 +50,7 @@ final class Naming {
         this.file = file;
         ids = ledger.gateway().ids();
         told = file.told().orElse(null);
+        wasNamed = file.name != null;
     }
 
     /** Takes the name that an object gives, if any. Returns false if it has listed a contradiction. */
@@ -403,7 +406,7 @@ final class Naming {
                 leaveKey(() -> true);
             file.moves = file.moves.withNoticesUnder(first.text());
         }
-        // No search finds the notices that wait with a hold.
+        // No search finds the notices that a hold took before cluster version 9.
         boolean mayBeHeld = earlier != null && delivery == Delivery.UNKNOWN_PAYMENT && mayHaveOutlivedItsKey()
                 && ledger.call(gateway -> gateway.hasEndedUse(first.text())).join();
         moveTo(name, payment);
@@ -493,7 +496,7 @@ final class Naming {
 
     /** Notices that wait under a key reach its payment unknown to the file. A search needs every shard, so young charges make none. */
     private boolean mayHaveOutlivedItsKey() {
-        return told != null && !file.id.isEmpty() && file.version6
+        return wasNamed && !file.id.isEmpty() && file.version6
                 && age() > ledger.gateway().rules().retentionMicros();
     }
 
@@ -509,14 +512,18 @@ final class Naming {
         return ledger.call(gateway -> CompletableFuture.completedFuture(gateway.calls.clock())).join();
     }
 
-    /** The id of the payment that has taken this charge's notices, or else empty. */
+    /** The id of the payment or hold that has taken this charge's notices, or else empty. */
     private String paymentThatHeard(PaymentName key) {
-        return new KnownCharges(ledger).paymentsToldOf(file.id).filter(payment -> {
+        var known = new KnownCharges(ledger);
+        return known.paymentsToldOf(file.id).filter(payment -> {
             Charge bound = payment.view().charge();
             return (bound != null && hasThisCharge(payment))
                     ? !bound.hasOwnFormat()
                     : SaleIds.of(ids, payment.recorded()).hasKey(key.text());
-        }).findFirst().map(payment -> ids.format(payment.recorded())).orElse("");
+        }).findFirst().map(payment -> ids.format(payment.recorded()))
+                .or(() -> known.holdsToldOf(file.id).map(hold -> SaleIds.of(ids, hold))
+                        .filter(hold -> hold.hasKey(key.text())).map(SaleIds::id).findFirst())
+                .orElse("");
     }
 
     boolean hasThisCharge(Tracked payment) {

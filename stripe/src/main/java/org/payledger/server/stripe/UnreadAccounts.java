@@ -2,6 +2,7 @@ package org.payledger.server.stripe;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -25,7 +26,11 @@ final class UnreadAccounts {
     private static final long RETRY_SECONDS = Duration.ofHours(1).toSeconds();
 
     /** With the page of accounts, these take what {@code Allowance} leaves of the smallest allocation. */
-    private static final int LOOKS_PER_DAY = 12;
+    private static final int READS_PER_DAY = 12;
+    private static final int MOST_READS_PER_LOOK = 2;
+    /** Finds the charges that have a label with an id. */
+    private static final String SEARCH = "/v1/charges/search?limit=100&query="
+            + URLEncoder.encode("-metadata[\"" + PaymentName.ID + "\"]:null", UTF_8);
     /** Holds the last account that was looked at, or nothing at the start of a round. */
     private static final String REGISTER = "stripe/unread";
 
@@ -73,28 +78,39 @@ final class UnreadAccounts {
                 .filter(id -> id.matches("\\w{1,255}")).toList();
         List<String> unread = ids.stream().filter(id -> !accounts.byId().containsKey(id)).toList();
         if (more || !unread.isEmpty()) {
-            listGap("healing looks at only " + LOOKS_PER_DAY
+            listGap("healing looks at only " + READS_PER_DAY
                     + " a day of the connected accounts of which no charge has been delivered");
         }
-        unread.stream().limit(LOOKS_PER_DAY).filter(this::namesAPayment).forEach(id -> accounts.enrol(ledger, id));
-        if (unread.size() > LOOKS_PER_DAY) save(saved, unread.get(LOOKS_PER_DAY - 1));
+        int looked = 0;
+        for (int reads = 0; reads + MOST_READS_PER_LOOK <= READS_PER_DAY && looked < unread.size(); looked++)
+            reads += lookAt(unread.get(looked));
+        if (looked < unread.size()) save(saved, unread.get(looked - 1));
         else
             save(saved, more && !ids.isEmpty() ? ids.getLast() : "");
     }
 
-    /** Whether one of an account's latest events names a payment by its id. */
-    private boolean namesAPayment(String account) {
+    /** Enrols an account if a charge names a payment by its id, and returns how many reads that took. */
+    private int lookAt(String account) {
+        RawPage events = read("/v1/events?limit=100&created%5Bgte%5D=0" + StripeEventList.FILTER, account);
+        boolean found = namesAPayment(events, "/data/object/metadata");
+        // Another system's events may have crowded the ledger's out. Stripe offers no search in some countries, so it comes second.
+        boolean searches = !found && StripeApi.parse(events.rest()).path("has_more").booleanValue(false);
+        if (found || (searches && namesAPayment(read(SEARCH, account), "/metadata"))) accounts.enrol(ledger, account);
+        return searches ? MOST_READS_PER_LOOK : 1;
+    }
+
+    private boolean namesAPayment(RawPage page, String metadata) {
+        return page.events().stream()
+                .map(one -> StripeApi.parse(one.json()).at(metadata).path(PaymentName.ID).stringValue(""))
+                .anyMatch(label -> ledger.gateway().ids().parseNotified(label) != null);
+    }
+
+    private RawPage read(String target, String account) {
         try {
-            return RawPage
-                    .of(api.get("/v1/events?limit=100&created%5Bgte%5D=0" + StripeEventList.FILTER,
-                            StripeApi.headers(account)).join().body())
-                    .events().stream()
-                    .map(event -> StripeApi.parse(event.json()).at("/data/object/metadata").path(PaymentName.ID)
-                            .stringValue(""))
-                    .anyMatch(label -> ledger.gateway().ids().parseNotified(label) != null);
+            return RawPage.of(api.get(target, StripeApi.headers(account)).join().body());
         } catch (CompletionException _) {
             // One account must not keep the others from their turns, and the gap is listed.
-            return false;
+            return new RawPage(List.of(), new byte[0]);
         }
     }
 

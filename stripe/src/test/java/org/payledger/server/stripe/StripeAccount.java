@@ -5,6 +5,7 @@ import static org.payledger.server.healing.FakeProcessor.parameter;
 import com.google.gson.JsonParser;
 import com.stripe.model.BalanceTransaction;
 import com.stripe.model.Charge;
+import com.stripe.model.ChargeSearchResult;
 import com.stripe.model.Event;
 import com.stripe.model.EventCollection;
 import com.stripe.model.HasId;
@@ -20,7 +21,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.payledger.server.healing.FakeProcessor;
 
@@ -111,6 +116,7 @@ final class StripeAccount {
                     .filter(refund -> refund.getCharge().equals(parameter(query, "charge", ""))).toList().reversed());
             return page.toJson();
         }
+        if (query.path().equals("/v1/charges/search")) return search(query);
         StripeObject object = objects.get(query.path().substring(query.path().lastIndexOf('/') + 1));
         if (object == null) return "404";
         var json = JsonParser.parseString(object.toJson()).getAsJsonObject();
@@ -119,6 +125,23 @@ final class StripeAccount {
             json.add("payment_intent", JsonParser.parseString(intent.toJson()));
         }
         return json.toString();
+    }
+
+    /** It knows only the query for charges that have a key in their metadata. */
+    private String search(QueryStringDecoder query) {
+        Matcher key = Pattern.compile("-metadata\\[\"(\\w+)\"]:null").matcher(parameter(query, "query", ""));
+        if (!key.matches()) return "400";
+        Set<String> own = events.stream()
+                .filter(event -> Objects.toString(event.getAccount(), "")
+                        .equals(parameter(query, FakeProcessor.ACCOUNT, "")))
+                .map(event -> JsonParser.parseString(event.getDataObjectDeserializer().getRawJson()).getAsJsonObject()
+                        .get("id").getAsString())
+                .collect(Collectors.toSet());
+        var result = new ChargeSearchResult();
+        result.setData(objects.values().stream().filter(Charge.class::isInstance).map(Charge.class::cast)
+                .filter(charge -> own.contains(charge.getId()) && charge.getMetadata().containsKey(key.group(1)))
+                .toList());
+        return result.toJson();
     }
 
     private String list(QueryStringDecoder query) {

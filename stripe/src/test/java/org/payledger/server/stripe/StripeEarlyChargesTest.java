@@ -17,7 +17,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Split;
-import org.payledger.testkit.KnownIssue;
 
 /** A charge's events come before the payment whose key it names. */
 class StripeEarlyChargesTest extends StripeScript {
@@ -57,15 +56,17 @@ class StripeEarlyChargesTest extends StripeScript {
         assertThat(rig.exceptions()).isEmpty();
     }
 
-    @Test
-    @KnownIssue(symptom = "the payment.*pending 500")
-    void anAuthorisationThatIsCapturedAfterTheKeyHasExpiredFindsItsPayment() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3})
+    void anAuthorisationThatIsCapturedAfterTheKeyHasExpiredFindsItsPayment(int daysBeforeThePayment) {
         Sale sale = rig.sale(LATE, 500).authorize();
         rig.push();
+        rig.ledger.skip(Duration.ofDays(daysBeforeThePayment));
         String payment = rig.payByCard(LATE, 500);
         rig.expireKeys();
         sale.capture(500);
-        rig.push();
+        pushOnly("charge.captured");
+        assertThat(rig.exceptions()).isEmpty();
         assertThat(rig.node.get("/v1/payments/" + payment).text("status") + " " + rig.node.balance(LATE))
                 .as("the payment").isEqualTo("succeeded 500");
     }

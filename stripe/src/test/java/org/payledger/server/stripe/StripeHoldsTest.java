@@ -12,6 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.ledger.shard.state.RuleVersion;
 
 /** A charge that is labelled with a card's hold is about that hold's capture. */
 class StripeHoldsTest extends StripeScript {
@@ -149,15 +150,29 @@ class StripeHoldsTest extends StripeScript {
     }
 
     @Test
-    void aChargeDoesNotLeaveTheExpiredKeyOfAnOpenHoldInSilence() {
+    void aChargeDoesNotLeaveTheExpiredKeyOfAnOlderHoldInSilence() throws IOException {
+        restart(true, false, RuleVersion.V0_8);
+        rig.ledger.announce(RuleVersion.V0_8.number());
+        relabelFromTheExpiredKeyOfAnOpenHold();
+        assertThat(rig.exceptions()).asString().contains("void any hold");
+    }
+
+    @Test
+    void aChargeStaysWithAnOpenHoldWhoseKeyHasExpired() {
+        relabelFromTheExpiredKeyOfAnOpenHold();
+        assertThat(rig.available("other")).isZero();
+        assertThat(rig.exceptionKinds()).containsExactly("contradiction");
+    }
+
+    private void relabelFromTheExpiredKeyOfAnOpenHold() {
         Sale sale = rig.sale("long", 5000).pay();
         rig.push();
+        rig.node.post("/v1/accounts", "{'id':'holder','kind':'merchant','currency':'USD'}");
         rig.node.keyed("/v1/holds", "long",
-                "{'processor':'stripe','merchant':'seller','amount':5000,'currency':'USD','expires_in':31000000}");
+                "{'processor':'stripe','merchant':'holder','amount':5000,'currency':'USD','expires_in':31000000}");
         rig.expireKeys();
         sale.relabel(Map.of("payledger_payment", rig.payByCard("other", 5000)));
         rig.push();
-        assertThat(rig.exceptions()).asString().contains("void any hold");
     }
 
     @ParameterizedTest

@@ -16,7 +16,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.payledger.server.healing.EventList;
 import org.payledger.server.healing.FakeProcessor;
-import org.payledger.testkit.KnownIssue;
 
 class UnreadAccountsTest {
     @ParameterizedTest
@@ -51,7 +50,6 @@ class UnreadAccountsTest {
     }
 
     @Test
-    @KnownIssue(symptom = "pending 500")
     void oneThatAnotherSystemKeepsBusyIsHealedToo(@TempDir Path dir) throws IOException {
         healTheLastOfThirty(dir, 50);
     }

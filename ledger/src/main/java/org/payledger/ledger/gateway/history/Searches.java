@@ -78,6 +78,12 @@ public final class Searches {
         return payments(SearchBy.CHARGE, charge, cursor, limit, _ -> true);
     }
 
+    /** The holds that a charge had waited for, from cluster version 9, and seldom one more by chance. */
+    public CompletableFuture<Page<Recorded>> holdsToldOf(String charge, int limit) {
+        return start(SearchBy.CHARGE, charge, false, null)
+                .thenCompose(from -> page(from, limit, row -> row.cause() instanceof Cause.Hold));
+    }
+
     private CompletableFuture<PaymentList> payments(SearchBy by, String text, @Nullable String cursor, int limit,
             Predicate<Tracked> wanted) {
         return start(by, text, true, cursor).thenCompose(from -> page(from, limit,

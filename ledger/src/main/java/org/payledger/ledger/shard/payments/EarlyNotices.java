@@ -215,23 +215,28 @@ public final class EarlyNotices {
     }
 
     /**
-     * A conditional departure reports nothing, so it is not listed. It waits again for as long as a key lives, since a node that
-     * was paused may still bring a notice from before it. Returns whether no other is left.
+     * A conditional departure or an authorisation reports nothing, so it is not listed. It waits again for as long as a key lives,
+     * since a paused node may still bring a notice from before the one, and a payment may come days after the other. Returns
+     * whether no other is left.
      */
     private boolean giveUpPage(KeyHash key, Queue queue, Verdict.Unmatched verdict) {
-        List<Notice> departures = new ArrayList<>();
+        List<Notice> kept = new ArrayList<>();
         boolean done = parked.removePage(key, queue, verdict.due(), notice -> {
-            Charge.Move move = notice instanceof Notice.Failed failed ? failed.charge().move() : null;
-            if (move == null || !move.isConditional()) {
+            Long since = switch (notice) {
+                case Notice.Failed(Charge left, _) when left.move() != null && left.move().isConditional() ->
+                    left.move().time();
+                case Notice.Authorized(Charge charge) -> charge.created();
+                default -> null;
+            };
+            if (since == null) {
                 cases.unmatched(key.slot(), queue.key(), notice);
-            } else if (verdict.mayPay()
-                    && header.ageing.leastSince(move.time(), header.clock) < rules.keyLifeMicros()) {
-                departures.add(notice);
+            } else if (verdict.mayPay() && header.ageing.leastSince(since, header.clock) < rules.keyLifeMicros()) {
+                kept.add(notice);
             }
             return true;
         });
-        if (!departures.isEmpty())
-            parked.add(key, new ParkedPage(queue.key(), header.clock, departures), queue.reservationTime());
+        if (!kept.isEmpty())
+            parked.add(key, new ParkedPage(queue.key(), header.clock, kept), queue.reservationTime());
         return done;
     }
 

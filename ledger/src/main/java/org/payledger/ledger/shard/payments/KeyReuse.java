@@ -116,6 +116,7 @@ public final class KeyReuse {
             case Notice.Plain(Fact fact, long time) ->
                 (fact.amount() > amount && hasRunForAKeysLife()) || isStale(time, payment.time())
                         || isStale(listed, payment.time());
+            case Notice.Authorized(Charge charge) -> isSuspect(charge, 0, payment);
             case Notice.Processing(Charge charge) -> isSuspect(charge, 0, payment);
             case Notice.Captured(Charge charge, Long time) -> isSuspect(charge, time == null ? 0 : time, payment);
             case Notice.Failed(Charge charge, Long time) -> isSuspect(charge, time == null ? 0 : time, payment);

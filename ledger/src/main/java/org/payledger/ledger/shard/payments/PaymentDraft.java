@@ -147,6 +147,8 @@ final class PaymentDraft {
                 if (fact.type().isRefund()) joinRefund(fact, Alias.NONE);
                 if (fact.type().isDispute()) joinDispute(fact, 0, time, null);
             }
+            case Notice.Authorized _ -> {
+            }
             case Notice.Processing(Charge charge) -> joinAttempt(charge, true, false, false);
             case Notice.Captured(Charge charge, Long time) -> {
                 joinAttempt(charge, false, true, false);

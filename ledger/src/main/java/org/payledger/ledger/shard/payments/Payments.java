@@ -160,7 +160,15 @@ public final class Payments {
         if (!header.follows(RuleVersion.V0_4) && notice instanceof Notice.Plain(Fact fact, _)) {
             return old.apply(tracked, fact, evidence);
         }
-        if (!(tracked.recorded().cause() instanceof Cause.Payment made)) return applyToHold(tracked, notice, evidence);
+        if (!(tracked.recorded().cause() instanceof Cause.Payment made)) {
+            if (header.follows(RuleVersion.V0_9) && (early != null || notice instanceof Notice.Authorized))
+                indexCharge(notice, tracked.recorded());
+            return applyToHold(tracked, notice, evidence);
+        }
+        if (notice instanceof Notice.Authorized) {
+            indexCharge(notice, tracked.recorded());
+            return Reply.OK;
+        }
         if (tracked.sequel() == null && onlyConfirms(notice) && made.processor() == null) {
             return confirm(tracked.recorded().position());
         }
@@ -187,9 +195,7 @@ public final class Payments {
                         : new Cause.Reported(earlier, draft.recorded(notice), pending, belowZero),
                 evidence);
         if (!(reply instanceof Reply.Posted || reply instanceof Reply.Ok)) return reply;
-        // Its sender has not been told the payment's id, and the key will expire.
-        Charge waited = early != null && header.follows(RuleVersion.V0_7) ? Notice.chargeOf(notice) : null;
-        if (waited != null && !waited.id().isEmpty()) index(SearchBy.CHARGE, waited.id(), payment);
+        if (early != null && header.follows(RuleVersion.V0_7)) indexCharge(notice, payment.recorded);
         boolean followed = !misfit && (draft.attempt == PaymentPart.NO_CHARGE || after.matterOf(draft.attempt) == null);
         return followed ? Reply.OK : new Reply.Contradicted();
     }
@@ -493,6 +499,13 @@ public final class Payments {
         oldRequests.follow(payment.recorded, next, after);
         cases.restate(payment.recorded, draft.mattersBefore, draft.mattersAfter);
         return recorded == null ? Reply.OK : new Reply.Posted(recorded, false);
+    }
+
+    /** For a notice whose sender has not been told the sale's id, since the key will expire. */
+    private void indexCharge(Notice notice, Recorded sale) {
+        Charge charge = Notice.chargeOf(notice);
+        if (charge != null && !charge.id().isEmpty())
+            journal.index.add(SearchBy.CHARGE, charge.id(), sale.time(), sale.position());
     }
 
     private void index(SearchBy by, String text, Stored payment) {
