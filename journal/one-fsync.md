@@ -102,3 +102,23 @@ It was not kept. Under heavy load the ranges overlap, and at a light one it was 
 | As built: two entries from 16 KiB waiting | 7.2/6.9/7.2 | 27.4/26.0/19.8 | 106/57/46 |
 | Two from 4 KiB, and three from 16 | 7.6/7.9/7.8 | 22.7/25.1/20.3 | 78/157/44 |
 | Always one more | Not run | 19.9/26.2/24.4 | 50/86/50 |
+
+## Taken out in 0.9.0
+
+Answering for a spread entry weakened a promise. If two machines were put back with their memory while the third lost power, up to 200 ms of answers went without a halt, where 0.7.0 had halted.
+
+| Option | Verdict |
+|---|---|
+| Record each commit right after its answer | The window shrinks to one fsync, but no disk can tell history X from Y within it |
+| A setting that always records | The default would stay wrong |
+| Always record, as 0.7.0 did | It loses 178 of 200 variants of X, where spreading lost none, since the third replica got entries only with heartbeats |
+| **Always record, and send to near followers at once** | Chosen. The third has most likely synced the entry before the second fsync ends, so X rarely loses, and no loss is silent |
+
+`RecordedCommitTest` still demands that over three quarters of its variants of X lose nothing, and it now has the case of two machines, which failed before.
+Nodes of under six cores never spread, so nothing changes for them. Larger ones pay for the second fsync again: see [the cost of 0.9.0](cost-of-0.9.0.md).
+A follower ignores a 0.8.0 leader's word that an entry is spread, and records the commit that comes with it.
+
+`SpreadTest` and four of `OneFsyncTest`'s times went with the mechanism.
+
+**Still open:** a member that was over 8,192 entries behind when its leader's machine was put back cannot compare hashes, and so compares only its last transaction. Keeping every hash took 8.4 MB of heap for each shard.
+Setting the member's files aside whenever no hash covers it would raise a false alarm after each long absence of two replicas. The hashes would have to be kept on disk, which has not been built.

@@ -12,7 +12,7 @@ import java.time.Duration;
  * @param electionTimeout how long a follower waits for a silent leader
  * @param deactivateAfter how long a voter is silent before its group goes on without it
  * @param checkpointLogBytes how much a log grows between checkpoints, which bounds the replay after a restart
- * @param thrifty whether a leader that spreads no entries sends at once only to a majority, as every real node does. It saves packets, and hides a slow follower later
+ * @param thrifty whether a leader sends at once only to a majority, as every real node does. It saves packets, and hides a slow follower later
  * @param bootId differs each time the machine boots
  * @param startedAtNanos when this process started, by the loops' monotonic clock
  */

@@ -84,7 +84,7 @@ final class Pace {
         return nextTurnNanos - nowNanos;
     }
 
-    /** A loop that also serves callers never has, since its node has few cores. See {@code journal/one-fsync.md}. */
+    /** A loop that also serves callers never has, since its node has few cores. */
     boolean hasTimeToSpare() {
         return work == Work.REPLICAS && load < SPARE_LOAD && waiting < SPARE_WAITING;
     }

@@ -39,6 +39,7 @@ public final class Machine {
     private boolean diskHangs;
     private boolean working;
     private boolean stumbles;
+    private boolean busy;
     /** The monotonic clock has been read as this time already, and stands until the others reach it. */
     private long busyUntilNanos;
 
@@ -154,6 +155,15 @@ public final class Machine {
     }
 
     /** While the disk hangs, no offloaded work begins. */
+    /** Whether its loops say that they have no time to spare, as those of a node with few cores do. */
+    public void setBusy(boolean isBusy) {
+        busy = isBusy;
+    }
+
+    boolean isBusy() {
+        return busy;
+    }
+
     public void setDiskHangs(boolean hangs) {
         diskHangs = hangs;
         for (Runnable work : awaitingDisk)

@@ -86,6 +86,11 @@ final class SimulatedLoop implements Loop {
     }
 
     @Override
+    public boolean hasTimeToSpare() {
+        return !machine.isBusy();
+    }
+
+    @Override
     public RandomGenerator random() {
         return random;
     }

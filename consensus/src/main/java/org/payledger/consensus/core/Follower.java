@@ -23,7 +23,6 @@ final class Follower implements Role {
     private long acknowledged;
     /** How far the leader has synced, if the two are a quorum. */
     private long leaderSynced;
-    private long spread;
     private long round;
     private boolean owesAnswer;
     private boolean prompt;
@@ -49,7 +48,6 @@ final class Follower implements Role {
         if (append.holdings() != null) raft.silences.learn(append.silences(), raft.now);
         leaderCommit = Math.max(leaderCommit, append.commit());
         if (append.synced() != null) leaderSynced = Math.max(leaderSynced, append.synced());
-        if (append.spread() != null) spread = Math.max(spread, append.spread());
         Position previous = append.previous();
         if (!agrees(previous)) {
             reject(append.round(), previous.index() > log.last().index() ? log.last().index() : log.commit());
@@ -150,7 +148,6 @@ final class Follower implements Role {
     private void verify(long index) {
         verified = Math.max(verified, index);
         log.commitUpTo(Math.min(leaderCommit, verified));
-        log.secureUpTo(Math.min(spread, verified));
         written();
         wanted = null;
     }

@@ -33,7 +33,6 @@ public final class Leader implements Role {
     private final ReadRounds rounds = new ReadRounds();
     private final ArrayDeque<Long> commitsAtTicks = new ArrayDeque<>();
     private final Thrift thrift;
-    private final Shortcut shortcut;
     private final Attendance attendance;
     private final long firstIndex;
     private final long electedAt;
@@ -52,7 +51,6 @@ public final class Leader implements Role {
         electedAt = raft.now;
         bytesAtTick = log.endBytes();
         thrift = new Thrift(raft, followers.values());
-        shortcut = new Shortcut(raft, followers.values());
         attendance = new Attendance(raft, this);
         List<Long> nonces = new ArrayList<>();
         if (raft.trust() != Trust.SURE) nonces.add(raft.voice().nonce());
@@ -150,7 +148,6 @@ public final class Leader implements Role {
         }
         append(Entry.Kind.MEMBERS, next.encode());
         thrift.review(false);
-        shortcut.close();
     }
 
     /** Whether some members have a quorum of sure and active voters that answer, without one node's help. */
@@ -206,7 +203,6 @@ public final class Leader implements Role {
         heirTold = false;
         handOverBy = raft.now + 2 * raft.timing.timeout();
         thrift.review(false);
-        shortcut.close();
         return true;
     }
 
@@ -230,9 +226,7 @@ public final class Leader implements Role {
         }
         follower.acknowledged(ack);
         attendance.overheard(from, ack.overheard());
-        // A spare that gets each entry at once is often first, without being the better choice.
-        if (Boolean.logicalOr(advanceCommit(), confirmRound()) && !shortcut.isTaken()) thrift.promote(follower);
-        advanceSpread();
+        if (Boolean.logicalOr(advanceCommit(), confirmRound())) thrift.promote(follower);
         // A quorum that has applied an entry has secured it, so a stalled disk here holds up no answer.
         if (follower.applied > log.secured())
             log.secureUpTo(reachedByQuorum(0, other -> other.applied, log.secured()));
@@ -258,52 +252,9 @@ public final class Leader implements Role {
         return true;
     }
 
-    /**
-     * A term's first entry and a change of members are always secured by recording their commit. A machine that goes back over either
-     * could form a quorum of the same term or of other members, which then shows as another history. A follower records the first
-     * entry's commit in the write of any data that follows, since none is proposed earlier.
-     */
-    private boolean maySpread() {
-        return raft.settings.clusterVersion().getAsInt() >= Shortcut.VERSION
-                && log.secured() >= Math.max(firstIndex, log.membersIndex());
-    }
-
-    private void advanceSpread() {
-        if (!maySpread()) return;
-        trySpread(log.synced());
-        for (Progress follower : followers.values())
-            trySpread(follower.match);
-    }
-
-    private void trySpread(long index) {
-        if (index > shortcut.spread() && Quorum.isSpread(log.members(), node -> hasSurely(node, index)))
-            shortcut.spreadUpTo(index);
-    }
-
-    private boolean hasSurely(int node, long index) {
-        if (node == raft.self) return raft.trust() == Trust.SURE && log.synced() >= index;
-        Progress follower = followers.get(node);
-        return follower != null && follower.isSure() && follower.match >= index;
-    }
-
     @Override
     public void written() {
         advanceCommit();
-        advanceSpread();
-    }
-
-    @Override
-    public boolean putsOffRecording() {
-        return shortcut.isTaken();
-    }
-
-    /** A follower would record any commit that it hears of, unless the entry is spread. */
-    long toldCommit() {
-        return shortcut.isTaken() ? log.secured() : log.commit();
-    }
-
-    long spread() {
-        return shortcut.spread();
     }
 
     /** Whether a follower commits an entry by syncing it after this leader has, as one of three voters does. */
@@ -326,7 +277,6 @@ public final class Leader implements Role {
         Membership moved = attendance.next();
         if (moved != null) changeMembers(moved);
         thrift.review(mayChangeMembers());
-        shortcut.review(mayChangeMembers() && maySpread());
         paceLaggards();
         measureRoundTrip();
         noteHoldings();
@@ -335,15 +285,12 @@ public final class Leader implements Role {
 
     @Override
     public long deadline() {
-        return Math.min(thrift.deadline(), shortcut.deadline());
+        return thrift.deadline();
     }
 
     @Override
     public void expire() {
-        if (raft.now >= thrift.deadline()) thrift.expire();
-        if (raft.now < shortcut.deadline()) return;
-        shortcut.expire();
-        followers.values().forEach(thrift::promote);
+        thrift.expire();
     }
 
     @Override
@@ -363,7 +310,7 @@ public final class Leader implements Role {
         for (Progress follower : followers.values()) {
             boolean heartbeat = ticked && raft.now - follower.sentAt >= raft.timing.heartbeat() / 2;
             if (!heartbeat && !follower.hastened && !follower.isAwaited()
-                    && thrift.holdsBack(follower, shortcut.isTaken()))
+                    && thrift.holdsBack(follower))
                 continue;
             boolean owed = rounds.isOwedTo(follower);
             // The others answer when they have synced, which is soon enough to stand in for the one that is waited for.
@@ -381,7 +328,6 @@ public final class Leader implements Role {
         if (sent || rounds.isUnsent()) rounds.markSent();
         if (prompt) confirmRound();
         thrift.waiting(rounds.isInFlight() || log.commit() < log.last().index());
-        shortcut.watch();
         tellHeir();
     }
 

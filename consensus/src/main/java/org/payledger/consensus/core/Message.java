@@ -30,14 +30,14 @@ public sealed interface Message {
      * @param round rises with every turn in which the leader sends, and comes back in the answer
      * @param prompt whether a read waits for the answer, which otherwise leaves when a write ends, or with the follower's next tick
      * @param synced how far the leader has synced its log. It says so only if it and the receiver, while that is sure, are a quorum
-     * @param spread the last entry that is {@linkplain Quorum#isSpread spread}, and so may be applied before its commit is recorded
+     * @param spread only release 0.8.0 sends or reads it
      * @param silences the leader's {@link Silences}, which come with its holdings
      */
     @Tag(1)
     record Append(long term, long round, boolean prompt, long commit, Position previous,
             List<Entry> entries, @Since(value = 5, ignorable = true) @Nullable List<Held> holdings,
             @Since(value = 6, ignorable = true) @Nullable Long synced,
-            @Since(value = Shortcut.VERSION, ignorable = true) @Nullable Long spread,
+            @Since(value = 8, ignorable = true) @Nullable Long spread,
             @Since(value = 9, ignorable = true) @Nullable List<Silent> silences) implements Message {
         public Append(long term, long round, boolean prompt, long commit, Position previous, List<Entry> entries) {
             this(term, round, prompt, commit, previous, entries, null, null, null, null);

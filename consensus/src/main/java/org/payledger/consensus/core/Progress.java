@@ -239,16 +239,16 @@ final class Progress {
         long releasable = releasable();
         // A follower takes a commit only as far as the entries that it has been sent.
         released = Math.min(releasable, next - 1 + entries.size());
-        return new Message.Append(raft.term(), inRound, prompt, leader.toldCommit(), previous, entries, holdings,
-                releasable > log.commit() ? releasable : null, leader.spread() > 0 ? leader.spread() : null,
+        return new Message.Append(raft.term(), inRound, prompt, log.commit(), previous, entries, holdings,
+                releasable > log.commit() ? releasable : null, null,
                 holdings == null ? null : raft.silences.over(raft.timing.timeout(), log.members(), raft.now));
     }
 
     /** The last entry that is committed, or will be once this follower has synced it. */
     private long releasable() {
-        boolean early = log.synced() > log.commit() && awaited > log.commit() && !leader.putsOffRecording()
+        boolean early = log.synced() > log.commit() && awaited > log.commit()
                 && leader.isQuorumWith(this);
-        return early ? log.synced() : leader.toldCommit();
+        return early ? log.synced() : log.commit();
     }
 
     private boolean hasRoom() {

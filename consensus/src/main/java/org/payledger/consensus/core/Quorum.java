@@ -1,7 +1,6 @@
 package org.payledger.consensus.core;
 
 import java.util.function.IntFunction;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The one rule by which elections, commits and reads are decided. */
@@ -40,20 +39,6 @@ final class Quorum {
         if (active > voters / 2 && sure + members.away().size() > voters / 2) return true;
         if (answered < voters || undamaged <= voters / 2) return false;
         return voters % 2 == 1 || members.learners().stream().allMatch(learner -> answer.apply(learner) != null);
-    }
-
-    /**
-     * An entry is <em>spread</em> once a majority and one more have synced it in its own term, each of them active and sure. If one
-     * of them then forgets it without knowing, a majority still holds it, so no leader can lack it.
-     *
-     * @param holds whether a node is sure, and has synced the entry
-     */
-    static boolean isSpread(Membership members, IntPredicate holds) {
-        int holders = 0;
-        for (int voter : members.voters()) {
-            if (!members.deactivated().contains(voter) && holds.test(voter)) holders++;
-        }
-        return holders > members.voters().size() / 2 + 1;
     }
 
     /**

@@ -310,7 +310,7 @@ public final class Raft {
     /** Whether {@link #ready} would begin a write of entries, or of their commit. */
     public boolean hasWriteDue() {
         return writingState == null
-                && (log.hasUnsubmitted() || (log.secured() < log.commit() && !role.putsOffRecording()));
+                && (log.hasUnsubmitted() || log.secured() < log.commit());
     }
 
     /** Takes the work that is due. */

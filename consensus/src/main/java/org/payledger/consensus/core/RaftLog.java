@@ -104,7 +104,7 @@ public final class RaftLog {
     }
 
     /**
-     * The last entry that may be applied. Either its commit is on disk, or it is {@linkplain Quorum#isSpread spread}. Otherwise, after
+     * The last entry that may be applied. Its commit is on disk, here or on a quorum. Otherwise, after
      * one machine has gone back in time, a replica that lost power could take an entry that it had answered for one that was never
      * committed, and let a leader with another history replace it.
      */

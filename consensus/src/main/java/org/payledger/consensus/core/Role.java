@@ -18,11 +18,6 @@ sealed interface Role permits Follower, Candidate, Leader {
         return false;
     }
 
-    /** Whether a commit is for now not worth a write of its own. */
-    default boolean putsOffRecording() {
-        return false;
-    }
-
     /** Makes the messages that the turn has made due. */
     void flush();
 }

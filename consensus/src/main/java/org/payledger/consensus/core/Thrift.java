@@ -18,6 +18,7 @@ final class Thrift {
     private long waitingSince = NEVER;
     private long usualNanos;
     private boolean late;
+    private boolean hasTimeToSpare;
 
     Thrift(Raft raft, Collection<Progress> followers) {
         this.raft = raft;
@@ -26,6 +27,7 @@ final class Thrift {
 
     /** Chooses the spares, keeping the present ones where it can. */
     void review(boolean membersAreSettled) {
+        hasTimeToSpare = !raft.settings.isBusy().getAsBoolean();
         Membership members = raft.log.members();
         boolean saves = raft.settings.thrifty() && membersAreSettled && raft.trust() == Trust.SURE;
         int needed = members.voters().size() / 2;
@@ -40,9 +42,16 @@ final class Thrift {
         }
     }
 
-    /** @param spreads whether the spares are to get each entry at once. They still get no message without one */
-    boolean holdsBack(Progress follower, boolean spreads) {
-        return follower.spare && !late && follower.unsentBytes() < (spreads ? 1 : SPARE_BYTES);
+    boolean holdsBack(Progress follower) {
+        return follower.spare && !late && follower.unsentBytes() < (isPrompt(follower) ? 1 : SPARE_BYTES);
+    }
+
+    /**
+     * A leader with time to spare sends a near spare each entry at once, though no message without one. It has then most likely synced
+     * the entry by the time that the commit is recorded, so that the answer survives a machine that is put back with its memory.
+     */
+    private boolean isPrompt(Progress spare) {
+        return hasTimeToSpare && spare.quickestNanos <= 2 * raft.usualWriteNanos;
     }
 
     /** Notes whether anything that has been sent waits for a quorum. */
@@ -62,6 +71,8 @@ final class Thrift {
 
     /** Lets a spare whose answer has completed a quorum replace a follower that is behind it. */
     void promote(Progress spare) {
+        // One that gets each entry at once is often first, without being the better choice.
+        if (isPrompt(spare) && !late) return;
         for (Progress other : followers) {
             if (spare.spare && !other.spare && other.isSure() && other.round < spare.round) {
                 other.spare = true;

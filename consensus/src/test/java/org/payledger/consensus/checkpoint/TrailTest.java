@@ -9,6 +9,7 @@ import org.payledger.consensus.core.Entry;
 import org.payledger.consensus.core.Membership;
 import org.payledger.consensus.core.Position;
 import org.payledger.consensus.core.RaftLog;
+import org.payledger.testkit.KnownIssue;
 
 /**
  * A leader is put back with its memory, to when a member held ten entries. That member has since taken entries which the leader
@@ -23,8 +24,9 @@ class TrailTest {
     }
 
     @Test
-    void aForkLiesBeyondTheTrailOfAMemberThatWasFarBehind() {
-        assertThat(isNoticed(9000)).isFalse();
+    @KnownIssue(symptom = "the fork is noticed] Expecting value to be true but was false")
+    void aForkIsNoticedByAMemberThatWasFarBehind() {
+        assertThat(isNoticed(9000)).as("the fork is noticed").isTrue();
     }
 
     private static boolean isNoticed(int forkIndex) {

@@ -29,18 +29,18 @@ class AdversaryTest {
 
     @ParameterizedTest
     @ValueSource(ints = {3, 5})
-    void norDoesOneWhileSpreadEntriesAreSecured(int voters) {
+    void norDoesOneAtALaterClusterVersion(int voters) {
         playSeeds(voters, true);
     }
 
-    private static void playSeeds(int voters, boolean spreads) {
+    private static void playSeeds(int voters, boolean isLater) {
         long first = Long.getLong("seed", 0);
         int seeds = Integer.getInteger("seeds", 500);
         long commits = 0;
         for (long seed = first; seed < first + seeds; seed++) {
             try {
                 var adversary = new Adversary(seed, voters);
-                if (spreads) adversary.group.clusterVersion = Shortcut.VERSION;
+                if (isLater) adversary.group.clusterVersion = 8;
                 adversary.group.busy = seed % 4 == 0;
                 commits += adversary.play();
             } catch (AssertionError | RuntimeException e) {

@@ -103,8 +103,11 @@ class CopyRoomTest {
         Path leftovers = group.directory(away).leftovers();
         group.freeBytes = node -> node == away ? size - bytesUnder(own) - bytesUnder(leftovers) : Long.MAX_VALUE;
         group.start(away);
-        group.scheduler.checkAfterEachEvent(
-                () -> leastFreeBytes.accumulateAndGet(group.freeBytes.applyAsLong(away), Math::min));
+        // A diary's later checkpoints share no files, as a store's do, so only the copy is watched.
+        group.scheduler.checkAfterEachEvent(() -> {
+            if (!group.replica(away).origin().isCopy())
+                leastFreeBytes.accumulateAndGet(group.freeBytes.applyAsLong(away), Math::min);
+        });
     }
 
     private void writeLines(int lines) {

@@ -145,6 +145,7 @@ final class Group {
     /** If it is positive, the lines in a checkpoint's files are about this long, and no two nodes have equal files. */
     int storedLineBytes;
     boolean thrifty;
+    boolean hasTimeToSpare;
     /** How many followers are to apply each entry as soon as they may. */
     int hastened;
     Duration deactivateAfter = ConsensusOptions.DEACTIVATE_AFTER;
@@ -225,6 +226,7 @@ final class Group {
 
     Consensus startWithoutReplica(int node) {
         Machine machine = machine(node);
+        machine.setBusy(!hasTimeToSpare);
         SimulatedProcess process = machine.start(1 + node % 2);
         Loop loop = process.loops().ofShard(NUMBER);
         var room = new LogRoom() {

@@ -25,8 +25,8 @@ class SimulationTest {
 
     @ParameterizedTest
     @ValueSource(ints = {3, 5})
-    void theSameWhileEntriesAreAnsweredAfterOneFsync(int size) {
-        runSeeds(size, Storm::withOneFsync);
+    void theSameWhileEveryFollowerGetsEachEntryAtOnce(int size) {
+        runSeeds(size, Storm::withNearPeers);
     }
 
     private static void runSeeds(int size, UnaryOperator<Storm> kind) {

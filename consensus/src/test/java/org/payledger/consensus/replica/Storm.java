@@ -65,9 +65,10 @@ final class Storm {
         return this;
     }
 
-    /** Lets leaders answer for entries that are spread. Disks are slower than the network, so that they try to. */
-    Storm withOneFsync() {
+    /** Disks are slower than the network, so that leaders send to every follower at once. */
+    Storm withNearPeers() {
         group.version = 8;
+        group.hasTimeToSpare = true;
         group.simulation.network().setDelay(Duration.ofNanos(random.nextLong(20_000, 300_000)));
         return this;
     }

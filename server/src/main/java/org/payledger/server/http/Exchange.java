@@ -32,8 +32,6 @@ final class Exchange implements Request, Admission.Waiter, BiConsumer<Response, 
     private static final byte[] EMPTY = {};
     /** A caller that has stopped sending may still be listening, so it is served for this long. */
     private static final long HALF_CLOSED_NANOS = TimeUnit.SECONDS.toNanos(2);
-    private static final Problem STOPPING = Problem.unavailable("this node is stopping");
-    private static final Problem LEFT = Problem.unavailable("the caller closed its connection before this could start");
 
     final Connection connection;
     final boolean isCall;
@@ -262,9 +260,9 @@ final class Exchange implements Request, Admission.Waiter, BiConsumer<Response, 
     @Override
     public void resume(Consumer<@Nullable Problem> next) {
         if (connection.loop.isStopping()) {
-            next.accept(STOPPING);
+            next.accept(Problem.unavailable("this node is stopping"));
         } else if (!wanted() && connection.loop.readClock() - startNanos > HALF_CLOSED_NANOS) {
-            next.accept(LEFT);
+            next.accept(Problem.unavailable("the caller closed its connection before this could start"));
         } else if (doubtsKey()) {
             confirmKey().whenComplete((_, failure) -> next.accept(failure == null ? null : Problem.of(failure)));
         } else {

@@ -46,9 +46,8 @@ final class Http2Session implements Occupant, Occupant.Roster, Transport.Receive
     /** Takes the place of a head that could not be read. */
     private static final Http2Headers STAND_IN = ReadOnlyHttp2Headers.clientHeaders(false, HttpMethod.GET.asciiName(),
             AsciiString.of("/"), HttpScheme.HTTP.name(), AsciiString.EMPTY_STRING);
-    private static final Problem MALFORMED = Problem
-            .invalid("a header is missing or malformed. In HTTP/2, no value may begin"
-                    + " or end with a space, or have a control character, and there is no Connection or Transfer-Encoding");
+    private static final String MALFORMED = "a header is missing or malformed. In HTTP/2, no value may begin"
+            + " or end with a space, or have a control character, and there is no Connection or Transfer-Encoding";
 
     final Loop loop;
     final Http2Codec codec;
@@ -166,7 +165,7 @@ final class Http2Session implements Occupant, Occupant.Roster, Transport.Receive
         }
         begin(stream, STAND_IN, true, fault instanceof Http2Exception.HeaderListSizeException
                 ? RequestReader.tooLarge()
-                : MALFORMED);
+                : Problem.invalid(MALFORMED));
         return true;
     }
 
