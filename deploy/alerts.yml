@@ -1,6 +1,7 @@
 # Prometheus alert rules for one cluster, scraped as the job "payledger". docs/operating/runbook.md says what to do about each.
-# A node's series vanish when it cannot be scraped. So an alert whose cause outlives its node goes by the last value for a day,
-# and two others count the nodes and shards of which nothing is seen.
+# Scrape every 30 s or more often, since some rules take rates over two minutes.
+# A node's series vanish when it cannot be scraped, or is no longer a target. So an alert whose cause outlives its node goes by the
+# last value for a day, and two others count the nodes and shards of which nothing is seen.
 groups:
   - name: payledger
     rules:
@@ -31,7 +32,7 @@ groups:
       - alert: PayledgerShardWithoutLeader
         expr: >
           group by (shard) (last_over_time(payledger_replica_leading[1h]))
-          unless max by (shard) (max_over_time(payledger_replica_leading[30s])) == 1
+          unless max by (shard) (max_over_time(payledger_replica_leading[30s]) or payledger_replica_leading) == 1
         for: 15s
         labels: {severity: critical}
         annotations:
@@ -89,7 +90,7 @@ groups:
         expr: >
           disk_free_bytes{job="payledger"} < 0.05 * disk_total_bytes{job="payledger"}
           or (last_over_time(disk_free_bytes{job="payledger"}[1d]) < 0.05 * last_over_time(disk_total_bytes{job="payledger"}[1d]))
-          and on (job, instance) up == 0
+          unless on (job, instance) up == 1
         labels: {severity: critical}
         annotations:
           summary: "The disk of {{ $labels.instance }} is over 95% full"
@@ -122,7 +123,7 @@ groups:
         expr: >
           payledger_audit_findings > 0
           or (last_over_time(payledger_audit_findings[1d]) > 0)
-          and on (job, instance) up == 0
+          unless on (job, instance) up == 1
         labels: {severity: critical}
         annotations:
           summary: "The audit found something wrong on {{ $labels.instance }}"
@@ -156,7 +157,7 @@ groups:
         expr: >
           payledger_certificate_remaining_seconds < 21 * 86400
           or (last_over_time(payledger_certificate_remaining_seconds[1d]) < 21 * 86400)
-          and on (job, instance) up == 0
+          unless on (job, instance) up == 1
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.instance }} has {{ $value | humanizeDuration }} left"
@@ -166,7 +167,7 @@ groups:
         expr: >
           payledger_clock_jump_seconds != 0 or payledger_ledger_time_lag_seconds > 0
           or (last_over_time(payledger_clock_jump_seconds[1d]) != 0 or last_over_time(payledger_ledger_time_lag_seconds[1d]) > 0)
-          and on (job, instance) up == 0
+          unless on (job, instance) up == 1
         labels: {severity: critical}
         annotations:
           summary: "Ledger time does not follow the clock of {{ $labels.instance }}"

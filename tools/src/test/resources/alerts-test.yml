@@ -95,3 +95,31 @@ tests:
     promql_expr_test:
       - {expr: *firing, eval_time: 5m, exp_samples: [{labels: '{alertname="PayledgerArchiveNeedsCare"}', value: 1}]}
       - {expr: *firing, eval_time: 10m, exp_samples: []}
+
+  - name: a pod with alerts leaves service discovery, and comes back mended
+    interval: 1m
+    input_series:
+      - {series: 'up{job="payledger",instance="a"}', values: 1x200}
+      - {series: 'up{job="payledger",instance="b"}', values: 1x10 stale _x120 1x60}
+      - {series: 'disk_free_bytes{job="payledger",instance="b"}', values: 1x10 stale _x120 90x60}
+      - {series: 'disk_total_bytes{job="payledger",instance="b"}', values: 100x10 stale _x120 100x60}
+      - {series: 'payledger_audit_findings{job="payledger",instance="b"}', values: 1x10 stale _x120 0x60}
+      - {series: 'payledger_certificate_remaining_seconds{job="payledger",instance="b"}', values: 5x10 stale _x120 9000000x60}
+      - {series: 'payledger_clock_jump_seconds{job="payledger",instance="b"}', values: 9x10 stale _x120 0x60}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 2h
+        exp_samples:
+          - {labels: '{alertname="PayledgerDiskFull"}', value: 1}
+          - {labels: '{alertname="PayledgerAuditFinding"}', value: 1}
+          - {labels: '{alertname="PayledgerCertificateExpiring"}', value: 1}
+          - {labels: '{alertname="PayledgerWrongClock"}', value: 1}
+      - {expr: *firing, eval_time: 140m, exp_samples: []}
+
+  - name: a healthy shard is scraped once a minute, 50 s before each evaluation
+    interval: 10s
+    input_series:
+      - {series: 'up{job="payledger",instance="a"}', values: 1x30}
+      - {series: 'payledger_replica_leading{instance="a",shard="0"}', values: _ 1 _x5 1 _x5 1 _x5 1 _x5 1}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 4m, exp_samples: []}
