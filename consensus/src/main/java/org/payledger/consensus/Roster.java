@@ -1,6 +1,7 @@
 package org.payledger.consensus;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -56,6 +57,11 @@ public interface Roster {
     /** How many voters of a group should succeed its leader rather than this node. It only delays this node's candidacy. */
     default int betterHeirs(int leader) {
         return 0;
+    }
+
+    /** Why this node's replica, whose log has these voters, must count for no majority. It is part of a sentence. */
+    default Optional<String> objectionToCounting(int group, List<Integer> voters) {
+        return Optional.empty();
     }
 
     default Arbiter arbiter() {

@@ -1,5 +1,7 @@
 package org.payledger.net;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -19,9 +21,9 @@ import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Both ends prove that they hold the cluster's secret before any message is parsed. Each sends a greeting (magic, the
- * oldest and newest versions that it speaks, its node, its process, a nonce), then an HMAC over its role and both
- * greetings. All of it has a fixed size. On success this handler gives way to a {@link SocketConnection}.
+ * Both ends prove that they are of one cluster, and hold its secret, before any message is parsed. Each sends a greeting (magic,
+ * the oldest and newest versions that it speaks, its node, its process, a nonce), then an HMAC over its role, both
+ * greetings and the cluster's id. All of it has a fixed size. On success this handler gives way to a {@link SocketConnection}.
  */
 final class Handshake extends ByteToMessageDecoder {
     /**
@@ -29,7 +31,7 @@ final class Handshake extends ByteToMessageDecoder {
      *
      * @param secrets those that a peer may prove, of which this end proves the first
      */
-    record Identity(int node, long process, List<byte[]> secrets) {}
+    record Identity(String cluster, int node, long process, List<byte[]> secrets) {}
 
     /**
      * Versions cover the framing of messages, whose contents follow the cluster's version. Ranges must meet. All since 4 are
@@ -41,7 +43,9 @@ final class Handshake extends ByteToMessageDecoder {
     static final int MAGIC = 0x504c_4447;
 
     private static final int FIRST_RANGED_VERSION = 4;
+    private static final int FIRST_VERSION_WITH_CLUSTER = 8;
     private static final int NONCE_BYTES = 16;
+    private static final int NEWEST_OFFSET = 2 * Integer.BYTES;
     private static final int NODE_OFFSET = 3 * Integer.BYTES;
     private static final int GREETING_BYTES = NODE_OFFSET + Integer.BYTES + Long.BYTES + NONCE_BYTES;
     private static final int PROOF_BYTES = 32;
@@ -49,6 +53,7 @@ final class Handshake extends ByteToMessageDecoder {
     private static final String ALGORITHM = "HmacSHA256";
     private static final SecureRandom RANDOM = new SecureRandom();
 
+    private final String cluster;
     private final List<byte[]> secrets;
     private final Provenance provenance;
     private final boolean connecting;
@@ -60,6 +65,7 @@ final class Handshake extends ByteToMessageDecoder {
         this.provenance = provenance;
         this.connecting = connecting;
         this.result = result;
+        cluster = self.cluster();
         secrets = self.secrets();
         byte[] nonce = new byte[NONCE_BYTES];
         RANDOM.nextBytes(nonce);
@@ -90,7 +96,7 @@ final class Handshake extends ByteToMessageDecoder {
             byte[] proved = secretBehind(given, theirs);
             ByteBuffer greeting = ByteBuffer.wrap(theirs).position(NODE_OFFSET);
             var connection = new SocketConnection(context.channel(), greeting.getInt(), greeting.getLong(),
-                    Math.max(0, NEWEST_VERSION - greeting.getInt(2 * Integer.BYTES)));
+                    Math.max(0, NEWEST_VERSION - greeting.getInt(NEWEST_OFFSET)));
             provenance.add(context.channel(), connection.node(), proved);
             context.pipeline().addLast(connection).remove(this);
             result.complete(connection);
@@ -119,7 +125,7 @@ final class Handshake extends ByteToMessageDecoder {
         }
         int oldest = in.getInt(start + Integer.BYTES);
         // Before there were ranges, the next field was the node's number.
-        int newest = oldest < FIRST_RANGED_VERSION ? oldest : in.getInt(start + 2 * Integer.BYTES);
+        int newest = oldest < FIRST_RANGED_VERSION ? oldest : in.getInt(start + NEWEST_OFFSET);
         if (oldest > NEWEST_VERSION || newest < OLDEST_VERSION) {
             String why = "it speaks protocol version " + oldest + ", and this node knows only " + OLDEST_VERSION
                     + " to "
@@ -132,15 +138,21 @@ final class Handshake extends ByteToMessageDecoder {
         for (byte[] secret : secrets) {
             if (MessageDigest.isEqual(given, proof(secret, !connecting, greeting, ours))) return secret;
         }
-        throw new DecoderException("it does not hold this cluster's peer secret");
+        throw new DecoderException("it does not hold this cluster's peer secret, or is of another cluster");
     }
 
-    private static byte[] proof(byte[] secret, boolean proverConnects, byte[] prover, byte[] verifier)
+    private byte[] proof(byte[] secret, boolean proverConnects, byte[] prover, byte[] verifier)
             throws GeneralSecurityException {
         var mac = Mac.getInstance(ALGORITHM);
         mac.init(new SecretKeySpec(secret, ALGORITHM));
         mac.update((byte) (proverConnects ? 1 : 0));
         mac.update(prover);
-        return mac.doFinal(verifier);
+        mac.update(verifier);
+        if (provesCluster(prover) && provesCluster(verifier)) mac.update(cluster.getBytes(UTF_8));
+        return mac.doFinal();
+    }
+
+    private static boolean provesCluster(byte[] greeting) {
+        return ByteBuffer.wrap(greeting).getInt(NEWEST_OFFSET) >= FIRST_VERSION_WITH_CLUSTER;
     }
 }

@@ -58,14 +58,15 @@ public final class NettySockets implements Sockets {
     private final ChannelFactory<Channel> sockets;
     private final Complaints complaints = new Complaints();
 
-    public NettySockets(int node, byte[] secret, @Nullable Tls tls, Directory directory, NettyLoops loops) {
-        this(node, secret, tls, directory, loops, NioSocketChannel::new);
+    public NettySockets(String cluster, int node, byte[] secret, @Nullable Tls tls, Directory directory,
+            NettyLoops loops) {
+        this(cluster, node, secret, tls, directory, loops, NioSocketChannel::new);
     }
 
-    NettySockets(int node, byte[] secret, @Nullable Tls tls, Directory directory, NettyLoops loops,
+    NettySockets(String cluster, int node, byte[] secret, @Nullable Tls tls, Directory directory, NettyLoops loops,
             ChannelFactory<Channel> sockets) {
         this.sockets = sockets;
-        self = new Handshake.Identity(node, new SecureRandom().nextLong(), List.of(secret.clone()));
+        self = new Handshake.Identity(cluster, node, new SecureRandom().nextLong(), List.of(secret.clone()));
         this.tls = tls;
         this.directory = directory;
         this.loops = loops;
@@ -77,7 +78,7 @@ public final class NettySockets implements Sockets {
      * @param secrets those that peers may prove, of which this node proves the first
      */
     public void use(List<byte[]> secrets, @Nullable Tls next) {
-        self = new Handshake.Identity(self.node(), self.process(), List.copyOf(secrets));
+        self = new Handshake.Identity(self.cluster(), self.node(), self.process(), List.copyOf(secrets));
         tls = next;
     }
 

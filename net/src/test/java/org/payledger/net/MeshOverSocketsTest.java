@@ -41,6 +41,8 @@ class MeshOverSocketsTest {
     private final Map<Integer, Address> addresses = new ConcurrentHashMap<>();
     private final List<NettyLoops> started = new ArrayList<>();
     private final List<byte[]> handled = new CopyOnWriteArrayList<>();
+    /** That of the nodes which are started from now on. */
+    private String cluster = "cluster";
 
     @AfterEach
     void stop() {
@@ -78,7 +80,8 @@ class MeshOverSocketsTest {
     void aDialThatGetsNoSocketFailsOnItsLoop() {
         var loops = new NettyLoops(LOOPS, Duration.ZERO);
         started.add(loops);
-        var sockets = new NettySockets(0, new byte[1], null, _ -> new Address(LOOPBACK.getHostAddress(), 1), loops,
+        var sockets = new NettySockets(cluster, 0, new byte[1], null, _ -> new Address(LOOPBACK.getHostAddress(), 1),
+                loops,
                 () -> {
                     throw new IllegalStateException("Too many open files");
                 });
@@ -136,6 +139,15 @@ class MeshOverSocketsTest {
     }
 
     @Test
+    void handlesNothingFromANodeOfAnotherClusterThatHasItsSecret() throws IOException {
+        var caller = start(0, "secret");
+        cluster = "another";
+        start(1, "secret");
+        assertFails(call(caller, 1, new byte[1]), Reason.UNREACHABLE, "another cluster");
+        assertThat(handled).isEmpty();
+    }
+
+    @Test
     void sendsNothingToTheWrongNode() throws IOException {
         var caller = start(0, "secret");
         start(1, "secret");
@@ -177,7 +189,7 @@ class MeshOverSocketsTest {
         assertThat(handled).hasSize(takesPart ? 1 : 0);
     }
 
-    private static void greetAsNode7(Socket socket, int newestProtocol) throws Exception {
+    private void greetAsNode7(Socket socket, int newestProtocol) throws Exception {
         byte[] greeting = ByteBuffer.allocate(40).putInt(Handshake.MAGIC).putInt(4).putInt(newestProtocol).putInt(7)
                 .array();
         socket.getOutputStream().write(0);
@@ -186,7 +198,8 @@ class MeshOverSocketsTest {
         proof.init(new SecretKeySpec("secret".getBytes(UTF_8), "HmacSHA256"));
         proof.update((byte) 1);
         proof.update(greeting);
-        socket.getOutputStream().write(proof.doFinal(socket.getInputStream().readNBytes(greeting.length)));
+        proof.update(socket.getInputStream().readNBytes(greeting.length));
+        socket.getOutputStream().write(proof.doFinal((newestProtocol < 8 ? "" : cluster).getBytes(UTF_8)));
     }
 
     @Test
@@ -240,7 +253,7 @@ class MeshOverSocketsTest {
     private Network start(int node, String secret, long mostStrangers) throws IOException {
         var loops = new NettyLoops(LOOPS, Duration.ZERO);
         started.add(loops);
-        var sockets = new NettySockets(node, secret.getBytes(UTF_8), null, addresses::get, loops);
+        var sockets = new NettySockets(cluster, node, secret.getBytes(UTF_8), null, addresses::get, loops);
         var network = new Mesh(node, sockets.process(), loops.loops(), sockets, () -> Grid.NONE, Duration.ZERO);
         network.serve(Service.SHARD, (_, request, responder) -> {
             handled.add(request);

@@ -15,6 +15,7 @@ import org.payledger.client.Json;
 import org.payledger.client.LedgerClient;
 import org.payledger.server.cluster.api.ClusterStatus;
 import org.payledger.server.cluster.api.StopCheck;
+import org.payledger.server.config.ConfigFiles;
 import org.payledger.server.config.NodeDirectory;
 import org.payledger.tools.cli.ClusterOptions;
 import org.payledger.tools.cli.CommandFailure;
@@ -51,8 +52,7 @@ final class CanStopCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         if (nodeDirectory != null)
-            nodes = Stream.concat(nodes.stream(), Stream.of(new NodeDirectory(nodeDirectory).readConfig().node()))
-                    .toList();
+            nodes = Stream.concat(nodes.stream(), Stream.of(numberIn(new NodeDirectory(nodeDirectory)))).toList();
         LedgerClient client = cluster.client();
         StopCheck check = ask(client);
         for (List<String> said = List.of(); waits && !check.safe(); check = ask(client)) {
@@ -69,9 +69,19 @@ final class CanStopCommand implements Callable<Integer> {
         return last.safe() ? 0 : 1;
     }
 
+    /** A node runs on while the files that it includes are wrong. */
+    private static int numberIn(NodeDirectory directory) throws IOException {
+        JsonNode number = ConfigFiles.read(directory.config(), ConfigFiles.MAPPER, JsonNode.class).path("node");
+        return number.isInt() ? number.intValue() : directory.readConfig().node();
+    }
+
     private StopCheck ask(LedgerClient client) {
         try {
             JsonNode status = client.get("/v1/status", "nodes", "shards");
+            // A number from a directory is no slip, so that node has been removed.
+            if (nodeDirectory != null && status.path("nodes").valueStream()
+                    .noneMatch(node -> nodes.contains(node.path("id").asInt())) && nodes.size() == 1)
+                return new StopCheck(true, nodes, List.of());
             StopCheck check = judge(status, nodes, zone);
             if (!check.safe()) return check;
             String wave = zone.isEmpty()

@@ -1,6 +1,8 @@
 package org.payledger.tools.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toMap;
 
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -36,11 +38,24 @@ final class KubernetesCommand implements Callable<Integer> {
     private static final String LABEL = "[a-z0-9](?:[-a-z0-9]*[a-z0-9])?";
     private static final Pattern HOST = Pattern
             .compile("(?<pod>" + LABEL + ")\\.(?<name>" + LABEL + ")\\.(?<namespace>" + LABEL + ")\\.svc");
+    private static final String FIRST_START = """
+            Then start the pods before %1$s, with
+              helm install %2$s deploy/helm -n %3$s -f %4$s --set image=IMAGE
+            They serve once each has taken its first records, and those have been deleted:
+              for pod in %5$s; do
+                until kubectl exec -n %3$s $pod -- test -f /var/lib/payledger/node.json; do sleep 2; done
+              done
+              kubectl delete -f %6$s && rm %6$s
+            """;
 
     /** What all the pods' addresses have in common. */
     private record Release(String name, String namespace, int port) {}
 
-    private record Pod(Release release, String zone, int ordinal) {}
+    private record Pod(Release release, String zone, int ordinal) {
+        String name() {
+            return release.name + "-" + zone + "-" + ordinal;
+        }
+    }
 
     @Spec
     private CommandSpec spec;
@@ -62,7 +77,12 @@ final class KubernetesCommand implements Callable<Integer> {
 
         Path secrets = dir.resolve("secrets");
         ClusterDirectory.createPrivately(secrets);
-        takeFirstData(directory, release, secrets.resolve("founding.json"));
+        Map<Integer, byte[]> firstData = firstDataIn(directory);
+        Path founding = secrets.resolve("founding.json");
+        if (!firstData.isEmpty() && Files.notExists(founding)) {
+            write(founding, release, "-founding", "Opaque", firstData.entrySet().stream()
+                    .collect(toMap(each -> PodSecrets.firstDataOf(each.getKey()), Map.Entry::getValue)));
+        }
         write(secrets.resolve("secrets.json"), release, "", "Opaque", sharedFiles(directory, model, map));
         if (directory.canSign())
             write(secrets.resolve("tls.json"), release, "-tls", "kubernetes.io/tls", tlsFiles(directory, release));
@@ -70,12 +90,19 @@ final class KubernetesCommand implements Callable<Integer> {
         out.printf("Wrote the Secrets. Apply them with%n  kubectl apply --server-side -f %s%n", secrets);
         Path values = dir.resolve("values.json");
         if (Files.notExists(values)) {
-            Instant until = Instant.now().plus(TIME_TO_FOUND).truncatedTo(ChronoUnit.SECONDS);
+            // The pods may have used records that an earlier run took.
+            Instant until = firstData.isEmpty()
+                    ? Instant.EPOCH
+                    : Instant.now().plus(TIME_TO_FOUND).truncatedTo(ChronoUnit.SECONDS);
             ConfigFiles.write(values, valuesOf(release, pods, model, until));
-            out.printf(
-                    "Then start the pods before %s, with%n  helm install %s deploy/helm -n %s -f %s --set image=IMAGE%n",
-                    until, release.name, release.namespace, values);
+            if (!firstData.isEmpty()) {
+                out.printf(FIRST_START, until, release.name, release.namespace, values, firstData.keySet().stream()
+                        .map(node -> podOf(map.member(node)).name()).collect(joining(" ")), founding);
+            }
         }
+        // The records that found a cluster must be used once, so they leave the nodes' directories.
+        for (int node : directory.nodes())
+            Disk.deleteTree(directory.node(node).data());
         out.flush();
         return 0;
     }
@@ -95,18 +122,15 @@ final class KubernetesCommand implements Callable<Integer> {
                 + ", and a pod is at NAME-ZONE-N.NAME.NAMESPACE.svc@ZONE, in lower case, with N from 0");
     }
 
-    /** The records that found a cluster must be used once, so they leave the nodes' directories. */
-    private static void takeFirstData(ClusterDirectory directory, Release release, Path file) throws IOException {
-        Map<String, byte[]> packed = new TreeMap<>();
+    private static Map<Integer, byte[]> firstDataIn(ClusterDirectory directory) throws IOException {
+        Map<Integer, byte[]> packed = new TreeMap<>();
         for (int node : directory.nodes()) {
             if (!directory.node(node).isNew())
                 throw new CommandFailure("node " + node + " has run from its directory: back it up, and restore that");
             if (Files.exists(directory.node(node).data()))
-                packed.put(PodSecrets.firstDataOf(node), PodSecrets.pack(directory.node(node).data()));
+                packed.put(node, PodSecrets.pack(directory.node(node).data()));
         }
-        if (!packed.isEmpty() && Files.notExists(file)) write(file, release, "-founding", "Opaque", packed);
-        for (int node : directory.nodes())
-            Disk.deleteTree(directory.node(node).data());
+        return packed;
     }
 
     private static Map<String, byte[]> sharedFiles(ClusterDirectory directory, NodeConfig model, ClusterMap map)

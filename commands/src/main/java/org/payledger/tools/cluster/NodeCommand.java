@@ -117,7 +117,8 @@ public final class NodeCommand implements Callable<Integer> {
 
     private Address liveAddress(String text) {
         try {
-            return Address.parse(text);
+            // A pod's address comes without brackets, whichever kind it is.
+            return Address.parse(text.replaceFirst("^([0-9a-fA-F.]*:[0-9a-fA-F.:]*):([0-9]+)$", "[$1]:$2"));
         } catch (IllegalArgumentException e) {
             throw new ParameterException(spec.commandLine(), "--live: " + e.getMessage());
         }
@@ -154,9 +155,18 @@ public final class NodeCommand implements Callable<Integer> {
         }
         parentEnded.countDown();
         // Its start would otherwise go on waiting, perhaps for ever.
-        if (Files.exists(directory.awaitedImport())) {
+        if (awaitsOthers(directory)) {
             orphaned = true;
             System.exit(AS_IF_BY_SIGTERM);
+        }
+    }
+
+    private static boolean awaitsOthers(NodeDirectory directory) {
+        try {
+            return Files.exists(directory.awaitedImport())
+                    || Maps.load(directory).isNewcomer(directory.readConfig().node());
+        } catch (IOException _) {
+            return false;
         }
     }
 

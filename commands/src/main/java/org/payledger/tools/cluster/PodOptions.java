@@ -29,12 +29,13 @@ import tools.jackson.databind.node.ObjectNode;
 
 /**
  * How a pod of the Helm chart finds out which node it is. A volume that has a {@code node.json} stays that node. An empty one
- * founds the cluster only for a short time after that was written, since later it has surely lost something, and volumes that
- * were all lost would begin a second, empty ledger. Otherwise it joins under a new number, so that a pod which still runs on a
+ * founds the cluster only for a short time after that was written, and then runs only once the records that it used are gone. Volumes
+ * that were all lost could otherwise begin a second, empty ledger. Any other joins under a new number, so that a pod which still runs on a
  * machine that is cut off never has a twin.
  */
 final class PodOptions {
     private static final Duration PAUSE = Duration.ofSeconds(5);
+    private static final Duration POLL = Duration.ofMillis(250);
     private static final Duration TOKEN_PATIENCE = Duration.ofSeconds(10);
     private static final Duration TOKEN_LIFE = Duration.ofHours(1);
 
@@ -77,6 +78,20 @@ final class PodOptions {
         if (!own.path("node").isInt()) throw new CommandFailure(directory.config() + " has no node's number");
         ObjectNode wanted = identityOf(own.path("node").intValue());
         if (!own.equals(wanted)) ConfigFiles.write(directory.config(), wanted);
+        if (directory.isNew() && Files.exists(directory.data()))
+            awaitEndOfFounding(secrets.resolve(PodSecrets.firstDataOf(directory.readConfig().node())), say);
+    }
+
+    /** Nothing on a volume can show that an earlier one has served, so nothing is served while the records could be used again. */
+    private void awaitEndOfFounding(Path firstData, Consumer<String> say) throws IOException, InterruptedException {
+        Path secretsName = settings.resolve("founding-secret");
+        if (Files.notExists(secretsName) || Files.notExists(firstData)) return;
+        say.accept("This node starts once the Secret " + Disk.readText(secretsName)
+                + " has been deleted. Delete it when"
+                + " all the first pods have said this. If the cluster has served before, do not: this would be a second,"
+                + " empty ledger. See docs/operating/kubernetes.md.");
+        while (Files.exists(firstData))
+            Thread.sleep(POLL);
     }
 
     private void begin(NodeDirectory directory, Consumer<String> say) throws IOException, InterruptedException {

@@ -99,9 +99,9 @@ final class Rehearsal implements WarmUp {
     }
 
     /** The rehearsal must not take the last of what the real node needs. */
-    private boolean hasRoom() throws IOException {
+    private boolean hasRoom() {
         return Runtime.getRuntime().maxMemory() >= LEAST_HEAP_BYTES
-                && Files.getFileStore(real.root()).getUsableSpace() >= LEAST_FREE_DISK_BYTES;
+                && real.root().toFile().getUsableSpace() >= LEAST_FREE_DISK_BYTES;
     }
 
     /** The threads and processes that these start inherit their priority and their silence. */

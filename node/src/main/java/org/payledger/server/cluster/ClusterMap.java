@@ -306,6 +306,12 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
         return with(next, placements);
     }
 
+    /** Whether a forced quorum explains why this map lacks a node that another map has. */
+    boolean hasLostAdditionOf(int node, ClusterMap other) {
+        return node >= members.size() && node < other.members.size() && cluster.equals(other.cluster)
+                && era() > other.era();
+    }
+
     /**
      * Takes back a node whose addition a forced quorum has lost, with those numbered before it. They join as new nodes do.
      *

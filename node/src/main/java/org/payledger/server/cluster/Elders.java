@@ -45,6 +45,8 @@ final class Elders {
                 continue;
             }
             call(elder.id());
+            // One that has yet to start may pass nothing on.
+            if (elder.state() == Member.State.JOINING) continue;
             if (++reach == limit || running.contains(elder.id())) return;
         }
     }
@@ -57,8 +59,13 @@ final class Elders {
             if (failure != null) return;
             answered.add(node);
             fetchIfLater.accept(node, pong.mapVersion());
-            if (pong.mapVersion() < maps.current().version())
-                new Question.Offer(maps.current()).ask(network, node, timeoutMillis, Pong.class);
+            if (pong.mapVersion() < maps.current().version()) offerTo(node);
         });
+    }
+
+    /** Brings the map to a node that may be unable to fetch it. */
+    void offerTo(int node) {
+        if (maps.mayOffer(network.self()))
+            new Question.Offer(maps.current()).ask(network, node, timeoutMillis, Pong.class);
     }
 }

@@ -131,8 +131,7 @@ public final class Gossip {
                 case Question.Fetch() -> responder.reply(ClusterMap.CODEC.encode(maps.current()));
                 case Question.Offer(ClusterMap map) -> {
                     maps.offer(map);
-                    if (from >= maps.current().members().size() && from < map.members().size()
-                            && map.cluster().equals(maps.current().cluster())) {
+                    if (maps.current().hasLostAdditionOf(from, map)) {
                         register.change(latest -> latest.readmitting(from, map));
                     }
                     responder.reply(pong.get());
@@ -461,9 +460,8 @@ public final class Gossip {
         heardNanos = contact.heardNanos;
         fetchIfLater(node, pong.mapVersion());
         // A node cannot fetch from one that its own map does not list, and takes a forgotten one back by its map.
-        if (pong.mapVersion() < contact.announced || (maps.isForgotten() && pong.mapVersion() > announced)) {
-            new Question.Offer(maps.current()).ask(network, node, TIMEOUT_MILLIS, Pong.class);
-        }
+        if (pong.mapVersion() < contact.announced || (maps.isForgotten() && pong.mapVersion() > announced))
+            elders.offerTo(node);
         contact.announced = announced;
     }
 

@@ -103,12 +103,13 @@ public record JoinTokens(ClusterContext node) {
         });
     }
 
-    /** The nodes that the map has at an applicant's addresses, and that do not answer. One that has yet to start keeps its address. */
+    /** The nodes that the map has at an applicant's addresses, and that do not answer. One that an operator has added keeps its address until it starts. */
     private CompletableFuture<List<Integer>> silentAt(Applicant applicant) {
         Member site = new Member(0, applicant.url, applicant.peer, "", State.JOINING, Member.NO_CELL, null);
         return node.register().latest().thenCompose(map -> node.gossip()
                 .silentAmong(map.present().stream().filter(site::sharesAddressWith)
-                        .filter(other -> other.state() != State.JOINING).map(Member::id).toList()));
+                        .filter(other -> other.state() != State.JOINING || other.admission() != null).map(Member::id)
+                        .toList()));
     }
 
     private ClusterMap admitting(ClusterMap map, Terms terms, Applicant applicant, Admission admission,
@@ -129,10 +130,20 @@ public record JoinTokens(ClusterContext node) {
             throw new Refused("the cluster is at version " + map.clusterVersion() + ", and the new node supports "
                     + applicant.supports);
         try {
-            return map.admitting(applicant.url, applicant.peer, applicant.zone, admission, silent);
+            return withoutUnstarted(map, silent).admitting(applicant.url, applicant.peer, applicant.zone, admission,
+                    silent);
         } catch (IllegalArgumentException senseless) {
             throw new Refused(String.valueOf(senseless.getMessage()));
         }
+    }
+
+    /** A machine that was lost between its join and its start has nothing to hand over. */
+    private static ClusterMap withoutUnstarted(ClusterMap map, List<Integer> silent) {
+        ClusterMap next = map;
+        for (int node : silent) {
+            if (map.member(node).state() == State.JOINING) next = next.with(map.member(node).with(State.DRAINING));
+        }
+        return next;
     }
 
     private static Optional<Member> admittedBy(ClusterMap map, String id) {

@@ -29,6 +29,9 @@ public final class Maps {
     static final int NO_VERSION = 0;
 
     private static final Logger LOG = LoggerFactory.getLogger(Maps.class);
+    private static final String ADDED_ELSEWHERE = "the cluster at the addresses in its map has never added it. It was"
+            + " added to a copy of that cluster's directories, and such a copy must not run. Make one with"
+            + " `payledger restore --copy`";
     private static final int MAGIC = 0x504c_4d50;
     private static final SealedFile FILE = new SealedFile(MAGIC, ClusterMap.FIRST_FORMAT, ClusterMap.FORMAT);
 
@@ -38,6 +41,8 @@ public final class Maps {
     private final AtomicInteger clusterVersion;
     private final AtomicLong registeredVersion = new AtomicLong();
     private volatile @Nullable Member self;
+    /** That of the map with which this process began, and which lists this node. */
+    private volatile long startingEra;
     private volatile LongSupplier forceRequest = () -> Era.FIRST;
     /** The force requests after which the register was last read, and after which the map was last recovered. */
     private volatile long readAfter;
@@ -211,6 +216,11 @@ public final class Maps {
 
     /** Takes what the register holds, which is null until the first change, and returns the map to go by. */
     ClusterMap registered(@Nullable ClusterMap map) {
+        Member own = self;
+        if (own != null && !isRegisterOverruled() && (map == null ? isNewcomer(own.id()) : disowns(map, own))) {
+            unsupported.complete(ADDED_ELSEWHERE);
+            throw new Unavailable(ADDED_ELSEWHERE, false);
+        }
         if (map != null) {
             offer(map);
             if (map.version() > current().version())
@@ -226,13 +236,32 @@ public final class Maps {
      * Whether this node knows all that it has ever been told. One that has started without a saved map does so only once it has
      * read the register, since its peers' maps may be old.
      */
-    boolean isWhole() {
+    public boolean isWhole() {
         return whole;
     }
 
     /** Says which node this is. It takes no map in which that node is missing or is another. */
     public void belongTo(int node) {
+        startingEra = current().era();
         self = current().member(node);
+    }
+
+    /**
+     * Whether this node has been added, and has yet to find itself in the register. Until then the nodes at its map's addresses may
+     * be others than those that added it, so it gives them neither its map nor its callers' requests.
+     */
+    public boolean isNewcomer(int node) {
+        return !whole && current().member(node).state() == Member.State.JOINING;
+    }
+
+    /** Whether a map that is no older than this node's addition lacks it, and no forced quorum can have lost that. */
+    private boolean disowns(ClusterMap map, Member own) {
+        return own.id() >= map.members().size() && map.era() <= startingEra;
+    }
+
+    /** Whether a node may bring its map to peers that have not asked for it. A forgotten one is taken back by that map. */
+    boolean mayOffer(int node) {
+        return !unsupported.isDone() && (forgotten || !isNewcomer(node));
     }
 
     /** Whether a forced quorum has lost this node's addition, and it has yet to be taken back. */
@@ -255,7 +284,9 @@ public final class Maps {
         if (own == null) return true;
         int last = old.slots().shards() - 1;
         boolean listed = own.id() < next.members().size();
-        if (!next.isFounded(last)) {
+        if (disowns(next, own)) {
+            unsupported.complete(ADDED_ELSEWHERE);
+        } else if (!next.isFounded(last)) {
             unsupported.complete("shard 0 was forced on a replica that has never heard of shard " + last
                     + ", and it now answers for that shard's accounts. Stop all nodes, keep their files, and restore a backup");
         } else if (listed ? !next.member(own.id()).peer().equals(own.peer()) : next.hasAddressOf(own)) {

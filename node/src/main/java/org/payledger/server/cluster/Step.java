@@ -32,6 +32,7 @@ sealed interface Step {
      */
     static Optional<Step> next(ClusterMap map, int shard, int self, List<Integer> voters, IntPredicate answering,
             IntPredicate fitToLead, IntPredicate uncompared, IntPredicate returned) {
+        if (FormerGroup.is(map, shard, self, voters)) return Optional.empty();
         Placement now = map.placements().get(shard);
         List<Integer> goal = now.goal();
         Integer joining = now.joining();

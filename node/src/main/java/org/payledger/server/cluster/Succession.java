@@ -17,14 +17,19 @@ import org.payledger.server.cluster.Member.State;
 final class Succession {
     private Succession() {}
 
-    /** The nodes whose place a newcomer takes if they are silent: those of its kind, in its zone or at its address. */
+    /**
+     * The nodes whose place a newcomer takes if they are silent: those of its kind, in its zone or at its address. One of another zone
+     * keeps its place if the rebuilding would give some zone a shard's majority.
+     */
     static List<Member> candidates(ClusterMap map, int node) {
         Member heir = map.member(node);
         if (heir.state() != State.JOINING || heir.admission() == null) return List.of();
         return map.members().stream()
                 .filter(old -> (old.state() == State.ACTIVE || old.state() == State.DEAD) && !hasHeir(map, old.id()))
                 .filter(old -> old.takesReplicas() == heir.takesReplicas())
-                .filter(old -> old.zone().equals(heir.zone()) || old.sharesAddressWith(heir)).toList();
+                .filter(old -> old.zone().equals(heir.zone()) || (old.sharesAddressWith(heir)
+                        && (map.regions() != null || ZoneSpread.canSpare(map.with(heir.with(State.ACTIVE)), old))))
+                .toList();
     }
 
     /** Gives shards to a node that has started. One that came with a token takes the place of a silent candidate. */

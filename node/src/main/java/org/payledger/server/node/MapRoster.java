@@ -2,6 +2,7 @@ package org.payledger.server.node;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -10,6 +11,8 @@ import org.payledger.consensus.Roster;
 import org.payledger.runtime.Loop;
 import org.payledger.server.cluster.Chore;
 import org.payledger.server.cluster.ClusterContext;
+import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.cluster.FormerGroup;
 import org.payledger.server.cluster.Maps;
 import org.payledger.server.cluster.Member;
 import org.payledger.server.config.NodeDirectory;
@@ -29,6 +32,14 @@ record MapRoster(int self, Maps maps, NodeDirectory directory, Supplier<ClusterC
     @Override
     public int numbered() {
         return maps.current().members().size();
+    }
+
+    @Override
+    public Optional<String> objectionToCounting(int group, List<Integer> voters) {
+        ClusterMap map = maps.current();
+        boolean isFormer = maps.isWhole() && !map.holdersOf(group).contains(self)
+                && FormerGroup.is(map, group, self, voters);
+        return isFormer ? Optional.of(FormerGroup.OBJECTION) : Optional.empty();
     }
 
     @Override

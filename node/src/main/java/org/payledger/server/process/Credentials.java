@@ -4,13 +4,19 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.net.NettySockets;
+import org.payledger.net.Tls;
 import org.payledger.server.auth.WebhookSigner;
+import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.config.NodeConfig;
 import org.payledger.server.config.NodeDirectory;
 import org.payledger.storage.files.Disk;
@@ -32,12 +38,17 @@ final class Credentials {
     private final NodeDirectory directory;
     /** It names the TLS files, which like other settings change only with a restart. */
     private final NodeConfig first;
+    private final Supplier<ClusterMap> map;
     private volatile Contents contents;
     private volatile Certificates certificates;
     private volatile @Nullable String problem;
+    /** Why its peers refuse the certificate that is in use. */
+    private volatile @Nullable String refusal;
+    private boolean judged;
     private int failedRounds;
 
-    Credentials(NodeDirectory directory, NodeConfig first) throws IOException {
+    Credentials(NodeDirectory directory, NodeConfig first, Supplier<ClusterMap> map) throws IOException {
+        this.map = map;
         this.directory = directory;
         this.first = first;
         contents = new Contents(first, readPem());
@@ -63,16 +74,19 @@ final class Credentials {
 
     /** Sentences for an operator. */
     List<String> problems() {
-        return Optional.ofNullable(problem).stream().toList();
+        return Stream.of(problem, refusal).filter(Objects::nonNull).toList();
     }
 
     /** Takes all of a change, and tells the user of the secrets, or else takes none of it. It blocks. */
     void reread(Consumer<NodeConfig> user) {
+        if (!judged || refusal != null) judgeCertificate();
         try {
-            var found = new Contents(directory.readConfig(), readPem());
+            // Reading the settings shows whose files these are, so that comes last.
+            List<String> pem = readPem();
+            var found = new Contents(directory.readConfig(), pem);
             if (!found.equals(contents)) {
                 requireWebhookSecrets(found.config);
-                if (!found.pem.equals(contents.pem)) certificates = Certificates.load(directory, first);
+                if (!found.pem.equals(contents.pem)) renewCertificates();
                 contents = found;
                 user.accept(found.config);
                 LOG.info(
@@ -87,6 +101,33 @@ final class Credentials {
             if (!why.equals(problem)) LOG.warn("{}", why);
             problem = why;
         }
+    }
+
+    /** Open connections would hide a certificate that no peer accepts, until the next restart. */
+    private void renewCertificates() throws IOException {
+        Certificates next = Certificates.load(directory, first);
+        Optional<String> why = refusalOf(next);
+        if (why.isPresent() && refusalOf(certificates).isEmpty())
+            throw new IOException("its peers would refuse the new certificate: " + why.get());
+        certificates = next;
+        judged = false;
+    }
+
+    /** A certificate that has expired is reported as that. */
+    private void judgeCertificate() {
+        String why = refusalOf(certificates).filter(_ -> certificates.expiry().time().isAfter(Instant.now()))
+                .map(reason -> "Its peers refuse its certificate, if they trust what it does: " + reason).orElse(null);
+        if (why != null && !why.equals(refusal)) LOG.warn("{}", why);
+        refusal = why;
+        judged = true;
+    }
+
+    private Optional<String> refusalOf(Certificates candidate) {
+        Tls tls = candidate.peers();
+        ClusterMap now = map.get();
+        return tls == null || now.present().size() == 1
+                ? Optional.empty()
+                : tls.refusalOf(now.member(first.node()).peer().host().replaceFirst("\\.$", ""));
     }
 
     private static void requireWebhookSecrets(NodeConfig config) throws IOException {

@@ -121,7 +121,7 @@ public final class Server implements AutoCloseable {
         NativeLibraries.load(directory.data());
         FirstStates.fetch(directory, config.node(), maps.current());
         directory.adoptEarlierFreshnessMarker(config);
-        credentials = new Credentials(directory, config);
+        credentials = new Credentials(directory, config, maps::current);
         CertificateExpiry.addTo(registry, InstantSource.system(), this::expiry);
         ClusterSize.addTo(registry, maps);
         new JvmMemoryMetrics().bindTo(registry);
@@ -130,7 +130,8 @@ public final class Server implements AutoCloseable {
 
         loops = keep(new NettyLoops(tuning.loopCount(), tuning.perPacket()));
         Loop first = loops.loops().first();
-        var sockets = new NettySockets(config.node(), config.peerSecret().getBytes(UTF_8), null,
+        var sockets = new NettySockets(maps.current().cluster(), config.node(), config.peerSecret().getBytes(UTF_8),
+                null,
                 new PeerDirectory(() -> maps.current().members(), requireNonNullElse(config.peerOverrides(), Map.of())),
                 loops);
         credentials.giveTo(sockets);
@@ -163,6 +164,7 @@ public final class Server implements AutoCloseable {
         processors = keep(new Processors(config,
                 new Healer.Host(node.background(), node::leadsFirstShard, clusterTime, registry), routes));
         node.join(census);
+        awaitAdmission(maps);
         awaitCatchingUp(isNew ? NEW_DISK_FIND_LEADER_MILLIS : FIND_LEADER_MILLIS);
         if (unsupported().isDone()) throw new IOException(unsupported().join());
         // A lone node is for development, where a quick start matters more.
@@ -285,6 +287,12 @@ public final class Server implements AutoCloseable {
         new CutRoutes(cuts, node.hosts()::get, node::tellTimeIfIdle, node.volumes()).addTo(routes);
         Console.addTo(routes);
         return routes;
+    }
+
+    private void awaitAdmission(Maps maps) {
+        if (maps.isNewcomer(config.node())) LOG.info("This node waits for shard 0 to confirm its addition");
+        while (maps.isNewcomer(config.node()) && !unsupported().isDone())
+            LockSupport.parkNanos(MILLISECONDS.toNanos(20));
     }
 
     /**

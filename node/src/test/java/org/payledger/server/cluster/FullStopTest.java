@@ -105,7 +105,7 @@ class FullStopTest {
     }
 
     private NettySockets socketsOf(int node) {
-        return new NettySockets(node, new byte[1], null, addresses::get, loops);
+        return new NettySockets("cluster", node, new byte[1], null, addresses::get, loops);
     }
 
     private Mesh listen(int node, NettySockets sockets) throws IOException {

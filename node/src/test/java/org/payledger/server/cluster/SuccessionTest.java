@@ -80,6 +80,16 @@ class SuccessionTest {
     }
 
     @Test
+    void aNewcomerAtTheAddressOfAnotherZonesOnlyNodeDoesNotCrowdItsOwn() {
+        ClusterMap three = Clusters.founded(3, 3, 1, 3);
+        Member old = three.member(2);
+        ClusterMap map = Succession.started(three.admitting(old.url(), old.peer(), "zone-0",
+                new Admission("token", "attempt", true), List.of(2)), 3, List.of(2));
+        assertThat(ZoneSpread.majorityAmong(map, map.placements().getFirst().goal())).isEmpty();
+        assertThat(join(map, "zone-2", true, List.of(2)).placements().getFirst().goal()).contains(4).doesNotContain(2);
+    }
+
+    @Test
     void aNewcomerNeedsAZoneWhereEveryNodeHasOne() {
         assertThatThrownBy(() -> join(MAP, "", true, List.of())).hasMessageContaining("every node has a zone");
     }

@@ -12,10 +12,12 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.payledger.server.auth.Secrets;
 import org.payledger.storage.files.Disk;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Where each of a node's files lives. All that the node stores is under {@link #data}. */
 public record NodeDirectory(Path root) {
+    private static final String MAP = "map.json";
     private static final Pattern REPLICA = Pattern.compile("(?:group|shard)-(0|[1-9][0-9]{0,8})");
 
     public NodeDirectory {
@@ -33,7 +35,7 @@ public record NodeDirectory(Path root) {
 
     /** The cluster map as it was when this directory was written, which is enough to find the current one. */
     public Path firstMap() {
-        return root.resolve("map.json");
+        return root.resolve(MAP);
     }
 
     public Path jvmOptions() {
@@ -171,7 +173,7 @@ public record NodeDirectory(Path root) {
         String chosen = config.tuningOrDefault().witnessDirectory();
         if (chosen != null) return root.resolve(chosen);
         // Containers on one machine may all have the same root.
-        return inMemory(ConfigFiles.parse(firstMap()).path("cluster").asString() + " " + config.node() + " " + root);
+        return inMemory(clusterOf(firstMap()) + " " + config.node() + " " + root);
     }
 
     /**
@@ -195,7 +197,24 @@ public record NodeDirectory(Path root) {
         if (!Files.exists(config())) {
             throw new IOException(root + " has no node.json: give a node's directory, as `payledger init` writes them");
         }
-        return IncludedFiles.resolve(config(), ConfigFiles.parse(config()));
+        JsonNode own = ConfigFiles.parse(config());
+        NodeConfig config = IncludedFiles.resolve(config(), own);
+        // This comes last, so that it also notices files that were swapped while they were read.
+        for (Path included : IncludedFiles.listedIn(config(), own))
+            requireOwnCluster(included.resolveSibling(MAP));
+        return config;
+    }
+
+    /** A map beside an included file says whose settings and secrets those are. */
+    private void requireOwnCluster(Path map) throws IOException {
+        if (Files.notExists(map) || clusterOf(map).equals(clusterOf(firstMap()))) return;
+        throw new IOException(root + " holds a node of the cluster " + clusterOf(firstMap()) + ", and the files in "
+                + map.getParent() + " are those of " + clusterOf(map) + ". Give the node its own cluster's files back."
+                + " Or, if that cluster has been replaced, give it an empty volume");
+    }
+
+    private static String clusterOf(Path map) throws IOException {
+        return ConfigFiles.parse(map).path("cluster").asString();
     }
 
     /**
@@ -215,9 +234,12 @@ public record NodeDirectory(Path root) {
             Stream.of(tls.authority(), tls.certificate(), tls.key()).map(root::resolve).forEach(files::add);
         files.addAll(IncludedFiles.listedIn(config(), ConfigFiles.parse(config())));
         for (Path file : files) {
-            // A read-only file system has nothing to sync, and may refuse to.
-            if (Files.exists(file) && (file.startsWith(root) || !Files.getFileStore(file).isReadOnly()))
-                Disk.syncTree(file);
+            try {
+                if (Files.exists(file)) Disk.syncTree(file);
+            } catch (IOException e) {
+                // A read-only file system has nothing to sync, and may refuse to.
+                if (file.startsWith(root) || Files.isWritable(file)) throw e;
+            }
         }
         Disk.syncParents(config());
     }

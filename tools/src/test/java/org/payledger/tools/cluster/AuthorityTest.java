@@ -114,7 +114,7 @@ class AuthorityTest {
     /** The map lists the answering node under a host, and an override leads to where it listens. */
     private byte[] call(@Nullable Tls calling, Tls answering, String listedHost) throws IOException {
         try (var loops = new NettyLoops(1, Duration.ZERO)) {
-            var listening = new NettySockets(1, SECRET, answering, _ -> null, loops);
+            var listening = new NettySockets("cluster", 1, SECRET, answering, _ -> null, loops);
             var server = new Mesh(1, listening.process(), loops.loops(), listening, () -> Grid.NONE, Duration.ZERO);
             server.serve(Service.SHARD, (_, request, responder) -> {
                 handled.incrementAndGet();
@@ -124,7 +124,7 @@ class AuthorityTest {
             Address listed = new Address(listedHost, port);
             var member = new Member(1, "https://" + listed, listed, "", Member.State.ACTIVE, 0, null);
             var peers = new PeerDirectory(() -> List.of(member, member), Map.of(1, new Address(HOST, port)));
-            var dialling = new NettySockets(0, SECRET, calling, peers, loops);
+            var dialling = new NettySockets("cluster", 0, SECRET, calling, peers, loops);
             return new Mesh(0, dialling.process(), loops.loops(), dialling, () -> Grid.NONE, Duration.ZERO)
                     .call(1, Service.SHARD, Lane.CONTROL, new byte[]{42}, 30_000).join();
         }

@@ -1,21 +1,28 @@
 package org.payledger.tools.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.payledger.server.config.ConfigFiles;
 import org.payledger.server.config.NodeDirectory;
+import org.payledger.server.config.Tuning;
 import org.payledger.storage.files.Disk;
 import org.payledger.tools.cluster.TestCluster.Run;
 
 /** What {@code cluster kubernetes} writes, and what a first pod makes of it. Nothing is called. */
+@Timeout(60)
 class PodFilesTest {
     private static final String PODS = "n-a-0.n.s.svc@a,n-b-0.n.s.svc@b,n-c-0.n.s.svc@c";
 
@@ -61,10 +68,58 @@ class PodFilesTest {
         assertThat(node.shardsHeld()).isNotEmpty();
     }
 
+    @Test
+    void aRunThatFindsNoValuesOpensNoSecondHour() throws IOException {
+        init(PODS, "--tls");
+        export();
+        Files.delete(dir.resolve("prod/values.json"));
+        assertThat(export().out()).doesNotContain("helm install");
+        assertThat(Instant
+                .parse(ConfigFiles.MAPPER.readTree(dir.resolve("prod/values.json")).path("foundUntil").asString()))
+                .isBefore(Instant.now());
+    }
+
+    /** A running node takes new secrets by the same reading. */
+    @Test
+    void aVolumeRefusesTheSecretsOfAnotherCluster() throws IOException {
+        mountSecrets();
+        prepare();
+        var node = new NodeDirectory(dir.resolve("volume"));
+        assertThat(node.readConfig().node()).isEqualTo(1);
+
+        Disk.deleteTree(dir.resolve("prod"));
+        mountSecrets();
+        assertThatIOException().isThrownBy(node::readConfig).withMessageContaining("give it an empty volume");
+        assertThat(TestCluster.command("node", "--dir=" + node.root()).err()).contains("give it an empty volume");
+    }
+
+    @Test
+    void aFounderDoesNotRunWhileItsFirstRecordsCouldBeUsedAgain() throws Exception {
+        mountSecrets();
+        Files.writeString(dir.resolve("mounted/founding-secret"), "n-founding");
+        var prepared = CompletableFuture.supplyAsync(this::prepare);
+        while (Files.notExists(dir.resolve("volume/node.json")))
+            Thread.sleep(20);
+        Thread.sleep(1_000);
+        assertThat(prepared).isNotDone();
+
+        Files.delete(dir.resolve("mounted/node-1.zip"));
+        assertThat(prepared.get().out()).contains("once the Secret n-founding has been deleted");
+    }
+
+    @Test
+    void theChartTakesExactlyTheTuningThatANodeDoes() {
+        var listed = ConfigFiles.MAPPER.readTree(Path.of("../deploy/helm/values.schema.json")).at("/properties/tuning");
+        assertThat(listed.path("additionalProperties").asBoolean(true)).isFalse();
+        assertThat(listed.path("properties").propertyNames()).containsExactlyInAnyOrderElementsOf(
+                Stream.of(Tuning.class.getRecordComponents())
+                        .map(field -> field.getName().replaceAll("[A-Z]", "_$0").toLowerCase(Locale.ROOT)).toList());
+    }
+
     private void mountSecrets() throws IOException {
         init(PODS, "--tls");
         export();
-        Path mounted = Files.createDirectory(dir.resolve("mounted"));
+        Path mounted = Files.createDirectories(dir.resolve("mounted"));
         for (Path secret : Disk.list(dir.resolve("prod/secrets"))) {
             for (var file : ConfigFiles.MAPPER.readTree(secret).path("data").properties())
                 Files.write(mounted.resolve(file.getKey()), file.getValue().binaryValue());

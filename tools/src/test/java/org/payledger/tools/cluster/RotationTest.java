@@ -113,6 +113,30 @@ class RotationTest {
         }
     }
 
+    @Test
+    void aCertificateThatPeersWouldRefuseIsNotTakenAndIsReportedAtAStart() throws IOException, InterruptedException {
+        Path root = dir.resolve("cluster");
+        LocalCluster.found(root, 3, LedgerOptions.withShards(1), 0, true);
+        Authority.create(dir.resolve("ca.pem"), dir.resolve("ca.key"));
+        try (TestCluster cluster = TestCluster.start(root)) {
+            LocalCluster nodes = cluster.nodes();
+            var identities = List.of(Authority.issue(dir.resolve("ca.pem"), dir.resolve("ca.key"), "127.0.0.1"),
+                    Authority.issue(root.resolve("ca.pem"), root.resolve("ca.key"), "elsewhere.example"));
+            for (int node = 0; node < 2; node++) {
+                write(nodes, node, "node.key", identities.get(node).key());
+                write(nodes, node, "node.pem", identities.get(node).certificate());
+                while (count(nodes, node, REREAD) + count(nodes, node, "peers would refuse") == 0)
+                    Thread.sleep(50);
+                assertThat(count(nodes, node, REREAD)).isZero();
+            }
+            cluster.awaitStatus(status -> status.toString().contains("peers would refuse"));
+
+            nodes.kill(1);
+            nodes.start(1);
+            awaitLines(nodes, 1, "Its peers refuse its certificate", 1);
+        }
+    }
+
     private interface Change {
         void make(int node) throws IOException;
     }

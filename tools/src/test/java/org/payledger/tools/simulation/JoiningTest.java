@@ -216,6 +216,20 @@ final class JoiningTest {
     }
 
     @Test
+    void aMachineThatIsLostBeforeItStartsDoesNotKeepItsAddressFromTheNext() {
+        try (var script = new Script(1)) {
+            script.kill(2);
+            Applicant machine = script.cluster.applicant(2, true);
+            for (String token : List.of("lost", "next")) {
+                issue(script, token);
+                assertThat(done(script, script.node(0).tokens().admit(token, machine))).isCompleted();
+            }
+            assertThat(script.cluster.map().members()).extracting(member -> member.state()).endsWith(State.REMOVED,
+                    State.JOINING);
+        }
+    }
+
+    @Test
     void aMachineThatUsedATokenAndNeverStartedIsRemoved() {
         try (var script = new Script(1)) {
             issue(script, "token");
