@@ -8,4 +8,6 @@ metadata:
   labels: {{- include "payledger.labels" . | nindent 4 }}
 data:
   settings.json: {{ dict "tuning" .Values.tuning | toJson | quote }}
+  # The first pods serve only once this Secret is gone.
+  founding-secret: {{ .Values.name }}-founding
   pods.json: {{ dict "found_until" .Values.foundUntil "keep_number" .Values.keepNumber | toJson | quote }}

@@ -2,12 +2,24 @@
 {{- with $ }}
 {{- $name := .Values.name }}
 {{- $port := int .Values.port }}
+{{- /* A new pod has a new address, so names are not cached for long. */}}
+{{- $names := "-Dsun.net.inetaddr.ttl=1 -Dsun.net.inetaddr.negative.ttl=1" }}
+{{- /* Kubernetes would refuse this change, but only after the rest of the upgrade had been applied. */}}
+{{- with lookup "apps/v1" "StatefulSet" .Release.Namespace (printf "%s-%s" $name $zone) }}
+{{- $claim := (first .spec.volumeClaimTemplates).spec }}
+{{- $storage := dig "annotations" "payledger.org/storage" $claim.resources.requests.storage .metadata }}
+{{- if or (ne $storage $.Values.storage) (ne ($claim.storageClassName | default "") $.Values.storageClassName) }}
+{{- fail (printf "A StatefulSet's storage cannot change. Resize the claims, run `kubectl delete statefulsets -l app.kubernetes.io/instance=%s --cascade=orphan`, which leaves the pods running, and upgrade again." $name) }}
+{{- end }}
+{{- end }}
 ---
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
   name: {{ $name }}-{{ $zone }}
   labels: {{- include "payledger.labels" . | nindent 4 }}
+  # The API server rewrites the claim's size in its own units.
+  annotations: {payledger.org/storage: {{ .Values.storage | quote }}}
 spec:
   replicas: {{ $pods }}
   serviceName: {{ $name }}
@@ -55,15 +67,14 @@ spec:
             - --settings=/etc/payledger/settings
             - --secrets=/etc/payledger/secrets
             - --pod=$(POD_NAME).{{ $name }}.{{ .Release.Namespace }}.svc:{{ $port }}@{{ $zone }}
-            - --listen={{ .Values.listen }}
-            - --live={{ .Values.listen }}:{{ add $port 2 }}
+            - "--listen={{ .Values.listen }}"
+            - "--live={{ .Values.listen }}:{{ add $port 2 }}"
           env:
             - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
             - {name: PAYLEDGER_CLUSTER, value: /etc/payledger/secrets/cluster.json}
-            # A new pod has a new address, so names are not cached for long.
             - name: PAYLEDGER_JAVA_OPTS
-              value: {{ printf "-XX:ActiveProcessorCount=%d -Dsun.net.inetaddr.ttl=1 -Dsun.net.inetaddr.negative.ttl=1 %s" (int .Values.cores) .Values.javaOptions | trim | quote }}
+              value: {{ printf "-XX:ActiveProcessorCount=%d %s %s" (int .Values.cores) $names .Values.javaOptions | trim | quote }}
           envFrom: {{ toJson .Values.envFrom }}
           ports:
             - {name: https, containerPort: {{ $port }}}
@@ -84,8 +95,17 @@ spec:
           lifecycle:
             preStop:
               exec:
-                command: [timeout, "{{ int .Values.stopWaitSeconds }}", payledger, cluster, can-stop, --wait,
-                  --node-dir=/var/lib/payledger, --timeout={{ int .Values.stopWaitSeconds }}]
+                # The pod is stopped however this ends, so it is repeated after any failure. It leaves out `javaOptions`,
+                # which may open a port or take the node's memory. A node that has held no replica need not wait.
+                command:
+                  - timeout
+                  - "{{ int .Values.stopWaitSeconds }}"
+                  - bash
+                  - -c
+                  - >-
+                    export PAYLEDGER_JAVA_OPTS='-Xmx128m {{ $names }}';
+                    until [ ! -d /var/lib/payledger/data/stores ] ||
+                    payledger cluster can-stop --wait --node-dir=/var/lib/payledger; do sleep 1; done
           resources:
             requests: {cpu: {{ .Values.cores }}, memory: {{ .Values.memory }}}
             limits: {memory: {{ .Values.memory }}}

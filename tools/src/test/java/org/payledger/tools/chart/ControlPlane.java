@@ -66,7 +66,7 @@ final class ControlPlane implements AutoCloseable {
             Thread.sleep(300);
         }
         serve("kube-controller-manager", "--kubeconfig=" + kubeconfig, "--secure-port=0", "--leader-elect=false",
-                "--controllers=statefulset,disruption,serviceaccount,pvc-protection");
+                "--controllers=statefulset,disruption,serviceaccount,pvc-protection,garbagecollector");
         kubectl("create", "namespace", NAMESPACE);
     }
 

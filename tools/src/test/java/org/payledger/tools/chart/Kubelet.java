@@ -97,7 +97,8 @@ final class Kubelet implements AutoCloseable {
         name(spec.path("hostname").asString() + "." + spec.path("subdomain").asString() + "." + ControlPlane.NAMESPACE
                 + ".svc", address);
         Map<String, String> environment = new HashMap<>(
-                Map.of("PATH", imagePath, "JAVA_HOME", System.getProperty("java.home")));
+                Map.of("PATH", imagePath, "JAVA_HOME", System.getProperty("java.home"), "JAVA_TOOL_OPTIONS",
+                        "-Djdk.net.hosts.file=" + hostsFile()));
         Map<String, String> fields = Map.of("metadata.name", name, "status.podIP", address);
         for (JsonNode variable : container.path("env")) {
             environment.put(variable.path("name").asString(), moved(root,
@@ -205,7 +206,10 @@ final class Kubelet implements AutoCloseable {
                     Files.writeString(contents.resolve(file.getKey()), file.getValue().asString());
             }
             for (JsonNode source : volume.at("/projected/sources")) {
-                for (var file : plane.get("secret/" + source.at("/secret/name").asString()).path("data").properties())
+                String secret = "secret/" + source.at("/secret/name").asString();
+                if (source.at("/secret/optional").asBoolean(false) && plane.run("kubectl", "get", secret).status() != 0)
+                    continue;
+                for (var file : plane.get(secret).path("data").properties())
                     Files.write(contents.resolve(file.getKey()), file.getValue().binaryValue());
             }
             Files.move(Files.createSymbolicLink(target.resolve("..next"), contents.getFileName()),

@@ -12,6 +12,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -65,6 +66,7 @@ class KubernetesTest {
         install("install");
         for (String pod : PODS)
             kubelet.start(pod);
+        endTheFounding();
         for (String pod : PODS)
             awaitReady(pod);
         assertThat(kubelet.volumeOf("books-a-0").resolve("node.json")).content().doesNotContain("secret\"");
@@ -72,6 +74,7 @@ class KubernetesTest {
         try (var load = new Load(kubelet.hostsFile(), dir.resolve("prod"))) {
             load.awaitProgress();
             restartAllAtOnce();
+            stopBesideADeadPodWithWrongFiles();
             load.awaitProgress();
 
             install("upgrade", "--set", "foundUntil=2020-01-01T00:00:00Z");
@@ -119,8 +122,44 @@ class KubernetesTest {
             Thread.sleep(250);
         assertThat(kubelet.passes("books-c-0", LIVE)).isTrue();
         assertThat(kubelet.passes("books-c-0", READY)).isFalse();
+        assertThat(kubelet.runPreStop("books-c-0").waitFor()).isZero();
         assertThat(kubelet.terminate("books-c-0")).isEqualTo(143);
         assertThat(kubelet.volumeOf("books-c-0")).isEmptyDirectory();
+    }
+
+    @Test
+    void anUpgradeThatRaisesTheStorageChangesNothingUntilTheStatefulSetsAreGone() throws Exception {
+        install("install", "--set", "storage=1024Gi");
+        install("upgrade", "--set", "storage=1024Gi");
+        String[] raised = {"--set", "storage=2Ti", "--set", "tuning.loops=7"};
+        assertThat(helm("upgrade", raised).err()).contains("--cascade=orphan");
+        assertThat(plane.get("configmap/books").toString()).doesNotContain("loops\\\":7");
+
+        plane.kubectl("delete", "statefulsets", "-l", "app.kubernetes.io/instance=books", "--cascade=orphan");
+        install("upgrade", raised);
+        assertThat(plane.get("configmap/books").toString()).contains("loops\\\":7");
+        assertThat(plane.get("statefulset/books-a").at("/spec/volumeClaimTemplates/0").toString()).contains("2Ti");
+    }
+
+    @Test
+    void aPodListensOnAnIpv6Address() throws Exception {
+        install("install", "--set", "listen=::", "--set", "foundUntil=2020-01-01T00:00:00Z");
+        kubelet.start("books-a-0");
+        kubelet.await("books-a-0", LIVE);
+    }
+
+    private void endTheFounding() throws IOException, InterruptedException {
+        for (String pod : PODS) {
+            while (!kubelet.logOf(pod).contains("once the Secret books-founding has been deleted"))
+                Thread.sleep(250);
+            assertThat(kubelet.passes(pod, LIVE)).isTrue();
+            assertThat(kubelet.passes(pod, READY)).isFalse();
+        }
+        Path founding = dir.resolve("prod/secrets/founding.json");
+        plane.kubectl("delete", "-f", founding.toString());
+        Files.delete(founding);
+        for (String pod : PODS)
+            kubelet.refresh(pod);
     }
 
     /** Nothing but the hook keeps them apart. */
@@ -140,6 +179,24 @@ class KubernetesTest {
             }).toList()))
                 restart.get();
         }
+    }
+
+    /** A kubelet goes on however the hook ends. */
+    private void stopBesideADeadPodWithWrongFiles() throws IOException, InterruptedException {
+        kubelet.kill("books-b-0");
+        Path files = dir.resolve("pods/books-a-0/etc/payledger");
+        Files.writeString(files.resolve("settings/settings.json"), "{\"tuning\": {\"of_the_next_release\": 1}}");
+        byte[] access = Files.readAllBytes(files.resolve("secrets/cluster.json"));
+        Files.writeString(files.resolve("secrets/cluster.json"), "{");
+        Process hook = kubelet.runPreStop("books-a-0");
+        assertThat(hook.waitFor(5, TimeUnit.SECONDS)).as("the hook has ended").isFalse();
+
+        Files.write(files.resolve("secrets/cluster.json"), access);
+        kubelet.start("books-b-0");
+        assertThat(hook.waitFor()).isZero();
+        assertThat(kubelet.terminate("books-a-0")).isEqualTo(143);
+        kubelet.start("books-a-0");
+        awaitReady("books-a-0");
     }
 
     private void loseVolume(String pod) throws IOException, InterruptedException {
@@ -191,7 +248,7 @@ class KubernetesTest {
         return plane.run("helm", Stream.concat(Stream.of(verb, "books", "../deploy/helm", "-n", NAMESPACE, "-f",
                 dir.resolve("prod/values.json").toString(), "--set", "image=payledger", "--set", "listen=$(POD_IP)",
                 "--set", "cores=1", "--set", "tuning.warm_up_seconds=0", "--set",
-                "javaOptions=-Xmx400m -XX:TieredStopAtLevel=1 -Djdk.net.hosts.file=" + kubelet.hostsFile()),
+                "javaOptions=-Xmx400m -XX:TieredStopAtLevel=1"),
                 Stream.of(more)).toArray(String[]::new));
     }
 
