@@ -13,7 +13,8 @@ The last five had three causes.
 
 1. All that a file shows reaches the ledger in one commit. The shard first works out the lowest point of each account, and asks for what that needs.
 2. A notification writes its name in the charge's row of leads, has the whole file delivered, and is delivered last. An event saves the file, and then reads the leads.
-3. The leads are a set. While they name only unpaid keys and open holds, the file's notices wait under all of them.
+3. The leads are a set. While they name only unpaid keys and open holds, the file's notices wait under all of them. If the charge's label has found no
+   payment, its refunds, disputes and failure go to the leads as well.
 
 The first and third hold from cluster version 9.
 
@@ -31,9 +32,10 @@ The first and third hold from cluster version 9.
 
 ## Measured
 
-`StripeEveryOrderTest` tells 21 stories of two to five steps in every order, and tries a payout before each commit. Fifteen failed before the change. Three of those were
+`StripeEveryOrderTest` tells 29 stories of two to five steps in every order, and tries a payout before each commit. Of the first 21, fifteen failed before the change. Three of those were
 in nobody's report: a voided hold, a refund of a debit that only the notification called settled, and a cancellation that overtook a relabelling. The first attempt
-still failed for a charge that was named with both a payment and an open hold, which is why a hold counts as provisional.
+still failed for a charge that was named with both a payment and an open hold, which is why a hold counts as provisional. Eight more stories then showed that a wrong label hid
+its refunds from a notification that named the right payment.
 
 The test first sent a payout before every commit, whatever the balance. Such a payout takes back each grant that a refund has borrowed, so the refund ended in 503, in the old code
 too. That costs only time, and needs a rival in each of 30 tries. The test now pays out whenever there is anything to take.
@@ -46,6 +48,9 @@ charge of a connected account now always writes a row of leads. A group of notic
 
 ## What is left
 
+- A forced quorum may lose a charge's departure from its old key. A payment under that key then takes the charge until healing repeats the edit. Closing that gap would keep every
+  notice that waits on the shard from its payment until Stripe has been read again, and was not built.
+- Two returns of one refund in one second count as one. Their events have different ids, but so may two reports of one return.
 - If Stripe's list lacks a refund that `charge.refunded` has counted, the capture is applied without it, and an exception says so.
 - A debit's label may be corrected before it bounces, and its PaymentIntent canceled under the old label. If the cancellation overtakes the edit, it looks like that of an intent
   which was given to another payment, and fails that payment until its own charge succeeds. No money becomes payable.

@@ -319,6 +319,11 @@ final class ChargeFile {
         return state.holdsMoney() || state.failed() || !isUntouched();
     }
 
+    /** Whether its label has found no payment, while it knows of money that a notification under another name would free. */
+    boolean hasStrandedLoss() {
+        return !lacksPayment() && payment.isEmpty() && (state.failed() || !isUntouched());
+    }
+
     /** Of the events that have told of its refunds and disputes, or else of the charge. */
     long latestTime() {
         return Stream.concat(all().stream().map(Adjustment::time), notes.totals().stream().map(RefundNotes.Total::time))

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.accounts.PrerequisiteFetcher;
@@ -102,7 +103,7 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
     /** Call it once the file is saved. A notification that has come since the search may have read the file too early. */
     private boolean hasMissedItsNotification(ChargeFile file) {
         Candidates seen = file.candidates;
-        if (seen == null || !file.lacksPayment() || !hasVersion8()) return false;
+        if (seen == null || !(file.lacksPayment() || file.hasStrandedLoss()) || !hasVersion8()) return false;
         Leads leads = files.leads(ledger, file.id);
         if ((!file.account.isEmpty() && !leads.addAccount(file.account)) || !leads.names().equals(seen.leads()))
             return true;
@@ -176,6 +177,8 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
             PaymentName known = file.candidates.best().orElse(null);
             if (file.name == null && known != null && hasVersion8()) docket().takeWaiting(file);
             agrees &= known != null && hasVersion8() ? naming.addGuess(known) : naming.add(known);
+        } else if (file.hasStrandedLoss() && !file.id.isEmpty()) {
+            file.candidates = new KnownCharges(ledger).candidates(file, files);
         }
         file.labels = file.labels.judged(naming::allows);
         if (file.name == null || file.isUntouched()) return agrees;
@@ -238,11 +241,7 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
         if (name == null) return Result.IGNORED;
         List<Delivery> deliveries = saving == Saving.APPLIED ? List.of(Delivery.APPLIED) : send(name, notices);
         if (hasVersion9()) file.authorisation().ifPresent(notice -> send(name, List.of(notice)));
-        // Whichever of them makes a payment, its notification confirms that, so all else must be waiting there too.
-        if (file.candidates != null && file.lacksPayment()) {
-            file.candidates.provisional().stream().filter(other -> !other.equals(name))
-                    .forEach(other -> send(other, notices));
-        }
+        otherNames(file).filter(other -> !other.equals(name)).forEach(other -> send(other, notices));
         if (name.byKey() && (deliveries.contains(Delivery.APPLIED) || deliveries.contains(Delivery.CONTRADICTED))) {
             naming.keyHasPayment();
         }
@@ -252,6 +251,15 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
             case PARKED -> Result.PARKED;
             case CONTRADICTED, UNKNOWN_PAYMENT -> Result.EXCEPTION;
         }).max(Comparator.naturalOrder()).orElse(Result.IGNORED);
+    }
+
+    /** Whichever name makes a payment, its notification confirms that. So all else must be there too, until the charge has its own. */
+    private static Stream<PaymentName> otherNames(ChargeFile file) {
+        Candidates found = file.candidates;
+        if (found == null) return Stream.empty();
+        if (file.lacksPayment()) return found.provisional().stream();
+        return Stream.concat(found.payments().stream(), found.provisional().stream())
+                .filter(name -> file.hasStrandedLoss() && !file.moves.former().contains(name));
     }
 
     /** From cluster version 9 they take one commit, and have one result. */

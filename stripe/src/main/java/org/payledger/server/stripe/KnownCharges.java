@@ -43,6 +43,7 @@ record KnownCharges(BackgroundGateway ledger) {
         }
     }
 
+    /** It searches only if the charge has no label. */
     Candidates candidates(ChargeFile file, ChargeFiles files) {
         String currency = Stream.concat(Stream.of(file.state.currency()), file.all().stream().map(Adjustment::currency))
                 .filter(code -> !code.isEmpty()).findFirst().orElse("");
@@ -51,7 +52,8 @@ record KnownCharges(BackgroundGateway ledger) {
         // Asked first, so that a key which pays meanwhile is not missed by both.
         List<PaymentName> unpaid = leads.stream().filter(naming::isUnpaidKey).toList();
         List<PaymentName> sales = Stream
-                .concat(leads.stream().flatMap(lead -> naming.openSale(lead).stream()), paymentsToldOf(file.id))
+                .concat(leads.stream().flatMap(lead -> naming.openSale(lead).stream()),
+                        file.lacksPayment() ? paymentsToldOf(file.id) : Stream.empty())
                 .filter(sale -> isStripesIn(currency, sale))
                 .map(sale -> new PaymentName(ledger.gateway().ids().format(sale.recorded()), false)).distinct()
                 .limit(leads.size() + 2L).toList();

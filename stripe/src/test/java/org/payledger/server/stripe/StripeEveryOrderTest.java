@@ -309,6 +309,67 @@ class StripeEveryOrderTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aHoldIsCapturedAmongTheEvents(boolean labelled) throws IOException {
+        inEveryOrder(story -> {
+            String hold = story.rig.node.keyed("/v1/holds", story.key + "-hold", "{'processor':'stripe','merchant':'"
+                    + story.key + "','amount':5000,'currency':'USD'}").text("id");
+            Sale sale = story.sale(labelled ? Map.of("payledger_payment", hold) : Map.of()).authorize().capture(AMOUNT);
+            story.events(AMOUNT, "charge.captured");
+            sale.refund(AMOUNT);
+            story.events(0, "refund.created");
+            story.notification("payment", hold, sale.charge.getId(), AMOUNT);
+            story.step("capture", () -> story.rig.node.keyed("/v1/holds/" + hold + "/capture", story.key,
+                    "{'amount':5000,'fee':100,'keep_fee':true}"));
+            story.end = -100;
+            nothingIsListed(story);
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', ''", "payledger_key, -wrong", "payledger_payment, -typo"})
+    void aLabelIsAddedOrCorrected(String field, String suffix) throws IOException {
+        inEveryOrder(story -> {
+            Sale sale = story.sale(field.isEmpty() ? Map.of() : Map.of(field, story.key + suffix)).pay();
+            story.events(AMOUNT, "charge.succeeded");
+            sale.refund(2_000);
+            story.events(2_940, "refund.created");
+            sale.relabel(Map.of("payledger_key", story.key));
+            story.events(AMOUNT, "charge.updated");
+            story.byKey(sale, false);
+            story.end = 2_940;
+        });
+    }
+
+    @Test
+    void aPartialCaptureHasAReleaseAndARefund() throws IOException {
+        inEveryOrder(story -> {
+            Sale sale = story.sale(false).authorize().captureWithOldSdk(3_000);
+            story.events(2_940, "charge.captured", "refund.created");
+            sale.refund(1_000);
+            story.events(1_960, "refund.created");
+            story.step("payment", () -> story.pay(false));
+            story.notification("payment_key", story.key, sale.charge.getId(), 3_000);
+            story.end = 1_960;
+            nothingIsListed(story);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aConnectedAccountsDebitBounces(boolean labelled) throws IOException {
+        inEveryOrder(story -> {
+            story.rig.account.connected = "acct_seller";
+            Sale sale = story.sale(labelled).submitDebit().succeed();
+            story.events(AMOUNT, "charge.succeeded");
+            sale.bounce();
+            story.events(0, "charge.failed");
+            story.byKey(sale, false);
+            story.status = "failed";
+        });
+    }
+
     /** The story's own key is the wrong one, and its payment is made last. */
     @ParameterizedTest
     @CsvSource({"false, payment_failed", "true, payment_failed", "false, canceled"})

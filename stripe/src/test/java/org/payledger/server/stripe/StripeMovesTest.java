@@ -26,6 +26,7 @@ import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.server.api.Notification;
+import org.payledger.testkit.KnownIssue;
 
 /**
  * A charge's label leaves an unpaid key while a second node has one of its events in hand. That node is paused before
@@ -446,9 +447,7 @@ class StripeMovesTest extends StripeScript {
     }
 
     /** As after a forced quorum of the first key's shard, the file has moved and that key knows nothing of it. */
-    @Test
-    void aRepeatOfTheEditFailsAPaymentThatTookTheChargeSinceItsDepartureWasLost() {
-        var race = new Race(0);
+    private List<Event> moveAndLoseTheDeparture(Race race) {
         race.pay(race.second);
         List<Event> edit = race.label(race.second);
         OpenFile opened = race.open();
@@ -456,9 +455,33 @@ class StripeMovesTest extends StripeScript {
         opened.file.moves = opened.file.moves.towards(null, 1).withNoticesUnder(race.first)
                 .finishedBy(Envelope.of(StripeApi.read(edit.getFirst().toJson().getBytes(StandardCharsets.UTF_8))));
         assertThat(opened.save()).isTrue();
+        return edit;
+    }
+
+    @Test
+    void aRepeatOfTheEditFailsAPaymentThatTookTheChargeSinceItsDepartureWasLost() {
+        var race = new Race(0);
+        List<Event> edit = moveAndLoseTheDeparture(race);
         race.pay(race.first);
         rig.send(edit);
         assertThat(race.states()).containsExactly("failed 0", "succeeded 500");
+    }
+
+    @Test
+    void aRepeatThatComesBeforeThatPaymentLeavesItUntouched() {
+        var race = new Race(0);
+        rig.send(moveAndLoseTheDeparture(race));
+        race.pay(race.first);
+        assertThat(race.states()).containsExactly("pending 500", "succeeded 500");
+    }
+
+    @Test
+    @KnownIssue(symptom = "the old key's payment.*succeeded 500")
+    void aPaymentThatComesBeforeTheRepeatIsUntouchedToo() {
+        var race = new Race(0);
+        moveAndLoseTheDeparture(race);
+        race.pay(race.first);
+        assertThat(rig.state(race.first)).as("the old key's payment").isEqualTo("pending 500");
     }
 
     @Test

@@ -24,6 +24,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.server.healing.FakeProcessor;
 import org.payledger.server.healing.Remote;
+import org.payledger.testkit.KnownIssue;
 
 /** A refund that has succeeded comes back, and is listed until it ends. */
 @Tag("slow")
@@ -69,6 +70,19 @@ class StripeReturnsTest extends StripeScript {
             rig.send(events);
             expect("succeeded 7000");
         }
+    }
+
+    @Test
+    @KnownIssue(symptom = "the second return.*\\[\\]")
+    void soIsOneInTheSecondOfTheFirstWhoseSuccessWasMissed() {
+        var refund = sale().pay().refund(3_000);
+        comeBack(refund);
+        rig.push();
+        closeFirstException();
+        rig.account.second--;
+        comeBack(refund);
+        rig.push();
+        assertThat(rig.exceptionKinds()).as("the second return").containsExactly("unfollowed");
     }
 
     @Test

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.server.api.TestProcessor;
+import org.payledger.testkit.KnownIssue;
 
 /** Charges with no label, which the ledger knows from notifications in its own format. */
 class StripeUnlabelledTest extends StripeScript {
@@ -191,6 +192,18 @@ class StripeUnlabelledTest extends StripeScript {
                 "{'processor':'adyen','merchant':'k','amount':5000,'fee':0,'currency':'USD'}").text("id"), sale);
         assertThat(rig.node.balance("k")).isEqualTo(15_000);
         assertThat(rig.api.requests.longValue()).isEqualTo(asked);
+    }
+
+    @Test
+    @KnownIssue(symptom = "the merchant's money.*4499.*4500")
+    void moreRefundsThanAFileKeepsMayWaitForTheNotification() throws IOException {
+        restart(true, true);
+        Sale sale = unlabelled("usd");
+        for (int count = 0; count <= ChargeFile.MAX_ENTRIES; count++)
+            sale.refund(1);
+        pushOnly("refund.created");
+        confirm(rig.payByCard("card", 5_000), sale);
+        assertThat(rig.available("card")).as("the merchant's money").isEqualTo(4_499);
     }
 
     @Test
