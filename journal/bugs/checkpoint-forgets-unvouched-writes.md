@@ -24,7 +24,7 @@ the retry as applied: a frozen account paid, and a transfer was reversed twice. 
 
 **Cost.** An entry grows by 8 bytes. Applying one takes a few comparisons of numbers, and on a follower one more look among its latest digests. That replaces a queue of times, and adds no message, sync or wait. It was not timed.
 
-**What is left.** A restored state and a checkpoint of an earlier release carry no mark, and count as vouched for. So a restore must go to a time before the wrong row was used, which is [an open bug](restore-brings-back-unvouched-write.md). Below version 8 a follower gets no word, so one that comes to stand alone with a wrong row refuses everything.
+**What is left.** A restored state and a checkpoint of an earlier release carry no mark, and count as vouched for. So a restore must go to a time before the wrong row was used, which [the archive now sees to](restore-brings-back-unvouched-write.md). Below version 8 a follower gets no word, so one that comes to stand alone with a wrong row refuses everything.
 
 The tester also saw the shard stay silent after the sound third replica had returned. That replica makes something else of the write, and two origins that disagree are no majority. It is
 a known issue, which a forced quorum ends. The status went on asking for a replica to be started, and now names that remedy.

@@ -13,6 +13,7 @@ import org.payledger.server.volumes.VolumeFiles;
  * What a restore must know of a shard at the end of a chunk, without replaying it. The time and the slots may be from a little
  * earlier, and the rest from a little later.
  *
+ * @param timeMicros no later than the first write that its leader had yet to see confirmed
  * @param position of its journal's last record
  * @param floor up to which its records have left the nodes
  * @param growth the counts of shards that it has known, the latest last
@@ -46,7 +47,7 @@ public record Standing(long timeMicros, long position, long floor, List<Growth> 
         return growth.getLast().shards();
     }
 
-    /** This standing, for a chunk that ends at a time and follows another. */
+    /** This standing, for a chunk that follows another, and ends at a time or at this one if that is earlier. */
     public Standing following(Standing before, long endMicros) {
         List<Growth> all = new ArrayList<>(before.growth);
         if (shardsKnown() > before.shardsKnown()) all.add(new Growth(shardsKnown(), before.timeMicros));
@@ -54,7 +55,8 @@ public record Standing(long timeMicros, long position, long floor, List<Growth> 
             all.removeFirst();
             all.set(0, new Growth(all.getFirst().shards(), 0));
         }
-        return new Standing(Math.max(before.timeMicros, endMicros), position, floor, all, founded, forcings,
+        return new Standing(Math.max(before.timeMicros, Math.min(endMicros, timeMicros)), position, floor, all, founded,
+                forcings,
                 forcedMicros, restores, before.slots, days, lastVolume);
     }
 

@@ -34,7 +34,9 @@ record Mark(LogMark log, Standing standing, Supplier<List<String>> revoked, long
         byte[] keys = isFirst ? store.get(Table.REGISTERS, RowKeys.register(KeyTable.REGISTER)) : null;
         var catalogue = new Catalogue(store);
         boolean namesVolume = catalogue.floor() > 0 && map.clusterVersion() >= Gateway.VERSION_9;
-        var standing = new Standing(shard.clock(), status.lastPosition(), catalogue.floor(),
+        // A restore reaches only this far, so it never brings back a write that may have used a wrong row, and was not answered.
+        long timeMicros = Math.min(shard.clock(), host.vouchedBeforeMicros());
+        var standing = new Standing(timeMicros, status.lastPosition(), catalogue.floor(),
                 List.of(new Standing.Growth(status.shardsKnown(), 0)), map.slotsAmongFounded().shards(),
                 shard.forcings(), ForcedTimes.in(store, shard.forcedQuorums()),
                 isFirst ? RestoredShard.restoresOf(store) : 0, isFirst ? map.slots() : null,

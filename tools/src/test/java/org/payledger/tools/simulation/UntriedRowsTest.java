@@ -150,7 +150,7 @@ final class UntriedRowsTest extends DivergenceScript {
     }
 
     @Test
-    @KnownIssue(symptom = "the payee's restored balance.*1400")
+
     void aRestoreDoesNotBringBackSuchAWrite() throws IOException {
         keepBobsSpentBalance();
         copyFromTheLeader(followers.getFirst());

@@ -48,6 +48,11 @@ public final class UnvouchedWrites {
         return vouchedTime;
     }
 
+    /** A time before which the state has no such outcome. */
+    public long beforeTime() {
+        return exist() ? vouchedTime + 1 : Long.MAX_VALUE;
+    }
+
     public boolean exist() {
         return writtenTime > vouchedTime;
     }
