@@ -1306,6 +1306,32 @@ paths:
                 properties:
                   ended: {type: boolean, description: Whether any shard was still waiting.}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/cluster/backups:
+    post:
+      operationId: logBackup
+      summary: Log a backup into the cluster's own archive, for `payledger backup` (admin)
+      description: Any other backup is logged by its cut of shard 0.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [time_micros]
+              additionalProperties: false
+              properties:
+                time_micros: {type: integer, format: int64, minimum: 1, description: Microseconds since 1970.}
+      responses:
+        '200':
+          description: It has been logged.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [time_micros]
+                properties:
+                  time_micros: {type: integer, format: int64}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/cluster/cuts:
     post:
       operationId: requestCut

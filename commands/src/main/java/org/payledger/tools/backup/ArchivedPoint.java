@@ -4,13 +4,16 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import org.payledger.client.LedgerClient;
+import org.payledger.client.LedgerException;
 import org.payledger.server.archive.ClusterArchive;
 import org.payledger.server.archive.RestorePlanner;
 import org.payledger.server.archive.RestorePoint;
+import org.payledger.server.backup.CutRoutes;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.objects.BadObject;
 import org.payledger.tools.cli.CommandFailure;
@@ -27,6 +30,7 @@ final class ArchivedPoint {
     static RestorePoint take(LedgerClient ledger, Vault vault, Consumer<String> warn)
             throws IOException, InterruptedException {
         RestorePoint point = plan(ledger, vault, warn);
+        log(ledger, point, warn);
         try {
             vault.verifyShards(point);
         } catch (BadObject e) {
@@ -34,6 +38,15 @@ final class ArchivedPoint {
                     e.getMessage() + ". A backup in the archive could not be restored, so back up to another place");
         }
         return point;
+    }
+
+    private static void log(LedgerClient ledger, RestorePoint point, Consumer<String> warn) {
+        try {
+            ledger.post(CutRoutes.BACKUPS, Map.of("time_micros", point.timeMicros()));
+        } catch (LedgerException e) {
+            if (e.problem().status() != 404) throw e;
+            warn.accept("The node runs an earlier release, so its administrative log will not show this backup.");
+        }
     }
 
     private static RestorePoint plan(LedgerClient ledger, Vault vault, Consumer<String> warn)

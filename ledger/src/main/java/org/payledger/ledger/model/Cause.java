@@ -174,8 +174,24 @@ public sealed interface Cause {
     record Update(String account, AccountKind kind, String currency, AccountStatus status,
             Metadata metadata, @Since(8) @Nullable PayoutTerms terms) implements Cause {}
 
-    /** An {@link Act}. It has no entries. */
+    /**
+     * An {@link Act}. It has no entries.
+     *
+     * @param date the clocks', if ledger time was far behind them. An act does not wait for that to end, as a payment does
+     */
     @Tag(60)
     @Since(8)
-    record Administration(String action, String subject) implements Cause {}
+    record Administration(String action, String subject, @Since(9) @Nullable Long date) implements Cause {
+        /** What those with a date are indexed under, besides the empty text of all. */
+        public static final String DATED = "dated";
+
+        public Administration(String action, String subject) {
+            this(action, subject, null);
+        }
+
+        /** When an entry of the administrative log was made. */
+        public static long timeOf(Recorded entry) {
+            return entry.cause() instanceof Administration act && act.date != null ? act.date : entry.time();
+        }
+    }
 }

@@ -98,8 +98,12 @@ final class Commands {
         boolean logs = acts != null && state.lost.getRegister(command.name()) instanceof Reply.Value(Register before)
                 && before.version() == command.expectedVersion();
         Reply reply = state.lost.setRegister(command);
-        if (acts != null && logs && reply instanceof Reply.Value) acts.forEach(state.journal::log);
+        if (acts != null && logs && reply instanceof Reply.Value) acts.forEach(this::log);
         return reply;
+    }
+
+    private void log(Act act) {
+        state.journal.log(act, state.jumps.lagMicros());
     }
 
     private Reply apply(Command command) {
@@ -192,11 +196,11 @@ final class Commands {
             case Command.EndBackfill end -> state.backfillWait.end(end);
             case Command.CloseCase(Digest digest, String note) -> state.cases.close(digest, note);
             case Command.CloseAndLog(Act act, Command.CloseCase close) -> {
-                if (state.cases.isOpen(close.digest())) state.journal.log(act);
+                if (state.cases.isOpen(close.digest())) log(act);
                 yield apply(close);
             }
             case Command.Log(Act act) -> {
-                state.journal.log(act);
+                log(act);
                 yield Reply.OK;
             }
             case Command.SetRegister set when set.name().equals(UncheckedStop.REGISTER) -> state.holds.stops.set(set);

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.payledger.server.http.Logged;
 import org.payledger.server.http.Permission;
 import org.payledger.server.http.Problem;
 import org.payledger.server.http.Response;
@@ -25,7 +26,7 @@ record VerifyRoutes(Desk desk, Peers peers) {
     record Row(String kind, int node, int shard, String subject, String detail) {}
 
     void addTo(Routes routes) {
-        routes.postBare("/v1/verifications", Permission.ADMIN,
+        routes.postBare("/v1/verifications", Permission.ADMIN, Logged.NO,
                 request -> {
                     String history = Objects.requireNonNullElse(request.query("history").get("history"), "false");
                     if (!history.matches("true|false")) throw Problem.invalid("'history' must be true or false");

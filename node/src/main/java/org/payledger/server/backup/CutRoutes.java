@@ -23,6 +23,7 @@ import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.host.ShardHost;
 import org.payledger.server.http.Fields;
 import org.payledger.server.http.Lane;
+import org.payledger.server.http.Logged;
 import org.payledger.server.http.Permission;
 import org.payledger.server.http.Problem;
 import org.payledger.server.http.Query;
@@ -34,9 +35,11 @@ import org.payledger.server.volumes.VolumeFiles;
 import org.payledger.storage.files.Disk;
 import org.payledger.storage.lsm.CheckpointFiles;
 
-/** The endpoints that {@code payledger backup} calls. Each concerns only the replicas on the node that is called. */
+/** The endpoints that {@code payledger backup} calls. A cut concerns only the replicas on the node that is called. */
 public final class CutRoutes {
     public static final String PATH = "/v1/cluster/cuts";
+    /** Logs a backup that needs no cut, since the archive has all of it. */
+    public static final String BACKUPS = "/v1/cluster/backups";
     /** A file is read in parts of this size. A shorter part is the last. */
     public static final int PART_BYTES = 1 << 18;
 
@@ -64,9 +67,14 @@ public final class CutRoutes {
     }
 
     public void addTo(Routes routes) {
-        routes.post(PATH, Permission.ADMIN, this::cut);
+        routes.post(PATH, Permission.ADMIN, Logged.BACKUP_TAKE, this::cut);
+        routes.post(BACKUPS, Permission.ADMIN, Logged.BACKUP_TAKE, request -> {
+            long timeMicros = timeIn(request.fields("time_micros"));
+            return request.gateway().log(actOf(request, timeMicros))
+                    .thenApply(_ -> Response.of(200, Map.of("time_micros", timeMicros)));
+        });
         routes.get(PATH + "/{id}", Permission.ADMIN, _ -> Lane.BACKUPS, this::read);
-        routes.delete(PATH + "/{id}", Permission.ADMIN, request -> {
+        routes.delete(PATH + "/{id}", Permission.ADMIN, Logged.NO, request -> {
             cuts.release(request.parameter());
             return Response.of(200, Map.of()).now();
         });
@@ -75,11 +83,11 @@ public final class CutRoutes {
     private CompletableFuture<Response> cut(Request request) {
         Fields body = request.fields("shard", "time_micros");
         int shard = (int) body.integer("shard", 0, ClusterMap.MAX_SHARDS - 1);
-        long timeMicros = body.integer("time_micros", 1, Long.MAX_VALUE);
+        long timeMicros = timeIn(body);
         ShardHost host = hosts.apply(shard);
         if (host == null) throw new Problem(404, "not_found", "this node has no replica of shard " + shard);
         String id = Cuts.idOf(shard, timeMicros);
-        Act act = Act.by(request.actor(), "backup.take", Instant.EPOCH.plus(timeMicros, ChronoUnit.MICROS).toString());
+        Act act = actOf(request, timeMicros);
         return cuts.request(host, timeMicros).thenComposeAsync(ready -> {
             if (!ready) awaited.accept(shard);
             // Every backup has one cut of shard 0, and stops asking for it once it is ready.
@@ -87,6 +95,14 @@ public final class CutRoutes {
             return logged.thenCompose(_ -> offLoop(() -> Response.of(200,
                     new CutState(id, ready ? manifestOf(id) : null, ready ? cuts.volumesOf(id) : null))));
         }, request.eventLoop());
+    }
+
+    private static long timeIn(Fields body) {
+        return body.integer("time_micros", 1, Long.MAX_VALUE);
+    }
+
+    private static Act actOf(Request request, long micros) {
+        return Act.by(request.actor(), request.action(), Instant.EPOCH.plus(micros, ChronoUnit.MICROS).toString());
     }
 
     private String manifestOf(String id) throws IOException {

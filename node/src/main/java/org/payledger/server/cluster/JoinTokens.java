@@ -15,6 +15,7 @@ import org.payledger.server.auth.Secrets;
 import org.payledger.server.cluster.Member.Admission;
 import org.payledger.server.cluster.Member.State;
 import org.payledger.server.host.log.ClusterVersions;
+import org.payledger.server.http.Logged;
 
 /**
  * The tokens with which nodes join. Each has a register on shard 0, which does not hold its secret. Its use is written in the
@@ -55,7 +56,7 @@ public record JoinTokens(ClusterContext node) {
 
     /** Records a new token, and completes with when it expires. */
     public CompletableFuture<Long> issue(String token, long lifeMicros, @Nullable Actor actor) {
-        List<Act> acts = List.of(new Act(actor, "join_token.create", idOf(token)));
+        List<Act> acts = List.of(new Act(actor, Logged.JOIN_TOKEN_CREATE.action(), idOf(token)));
         return node.register().latest().thenCompose(map -> {
             var terms = new Terms(Secrets.hash(token), node.gossip().requireMicros() + lifeMicros, map.era(), "",
                     false);
@@ -67,7 +68,7 @@ public record JoinTokens(ClusterContext node) {
 
     /** Keeps a token from being used from now on. A node that has joined with it stays. */
     public CompletableFuture<Void> revoke(String id, @Nullable Actor actor) {
-        List<Act> acts = List.of(new Act(actor, "join_token.revoke", id));
+        List<Act> acts = List.of(new Act(actor, Logged.JOIN_TOKEN_REVOKE.action(), id));
         return node.register().gateway.call(ledger -> ledger.register(registerOf(id))).thenCompose(read -> {
             if (read.version() == 0) throw new Refused("this cluster has made no token with that id");
             Terms old = CODEC.decode(read.value());
@@ -82,7 +83,7 @@ public record JoinTokens(ClusterContext node) {
     /** Adds a node under the next number. Until that node has started, a repeat of its attempt gets the same number. */
     public CompletableFuture<Admitted> admit(String token, Applicant applicant) {
         var admission = new Admission(idOf(token), idOf(applicant.attempt), applicant.takesReplicas);
-        var act = new Act(null, "node.join", applicant.url + " with the token " + idOf(token));
+        Act act = new Act(null, Logged.NODE_JOIN.action(), applicant.url + " with the token " + idOf(token));
         // The token may be revoked while any step waits, so it is read again after each, and last before any secret is given.
         return termsOf(token).thenCompose(_ -> silentAt(applicant))
                 .thenCompose(silent -> termsOf(token).thenCompose(

@@ -10,6 +10,7 @@ import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Maps;
 import org.payledger.server.cluster.api.ClusterApi;
 import org.payledger.server.http.Fields;
+import org.payledger.server.http.Logged;
 import org.payledger.server.http.Permission;
 import org.payledger.server.http.Problem;
 import org.payledger.server.http.Routes;
@@ -24,16 +25,16 @@ public final class ArchiveRoutes {
 
     public static void addTo(Routes routes, Archiver archiver, ClusterApi cluster, Maps maps,
             BackgroundGateway background) {
-        routes.post(PATH, Permission.ADMIN, request -> {
+        routes.post(PATH, Permission.ADMIN, Logged.ARCHIVE_SET, request -> {
             ClusterMap known = maps.current();
             ArchiveChanges asked = changesIn(request.fields("location", "restore_days", "hot_days", "spare"),
                     known.archive() == null);
-            Act act = Act.by(request.actor(), "archive.set", describe(asked));
+            Act act = Act.by(request.actor(), request.action(), describe(asked));
             return asked.prepare(archiver, known, background).thenCompose(change -> cluster.change(act, change));
         });
-        routes.delete(PATH, Permission.ADMIN, request -> {
+        routes.delete(PATH, Permission.ADMIN, Logged.ARCHIVE_TURN_OFF, request -> {
             request.query();
-            Act act = Act.by(request.actor(), "archive.turn_off", "cluster");
+            Act act = Act.by(request.actor(), request.action(), "cluster");
             return background.call(gateway -> maps.current().archive() == null
                     ? completedFuture(false)
                     : Evictor.hasEvicted(gateway.calls)).thenCompose(evicted -> {

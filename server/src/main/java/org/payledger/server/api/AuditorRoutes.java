@@ -47,7 +47,7 @@ final class AuditorRoutes {
                     case DEBITS_BLOCKED -> "account.block";
                 }, update.account())
                 : (Cause.Administration) recorded.cause();
-        Documents.actor(json.startObject().field("time", Times.format(recorded.time())), recorded)
+        Documents.actor(json.startObject().field("time", Times.format(Cause.Administration.timeOf(recorded))), recorded)
                 .field("action", act.action()).field("subject", act.subject()).endObject();
     }
 

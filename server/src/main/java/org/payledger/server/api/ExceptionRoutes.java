@@ -8,6 +8,7 @@ import org.payledger.ledger.model.Act;
 import org.payledger.ledger.model.Case;
 import org.payledger.server.http.JsonWriter;
 import org.payledger.server.http.Limits;
+import org.payledger.server.http.Logged;
 import org.payledger.server.http.Permission;
 import org.payledger.server.http.Problem;
 import org.payledger.server.http.Query;
@@ -24,7 +25,8 @@ final class ExceptionRoutes {
 
     static void addTo(Routes routes) {
         routes.list("/v1/exceptions", ExceptionRoutes::list);
-        routes.write("/v1/exceptions/{id}/close", Permission.WRITE, Set.of(Scope.EXCEPTIONS), Limits.BODY_BYTES,
+        routes.write("/v1/exceptions/{id}/close", Permission.WRITE, Set.of(Scope.EXCEPTIONS), Logged.EXCEPTION_CLOSE,
+                Limits.BODY_BYTES,
                 ExceptionRoutes::close);
     }
 
@@ -63,7 +65,7 @@ final class ExceptionRoutes {
         String note = Syntax.text(request.fields("note"), "note", 1, NOTE_CHARACTERS);
         if (note.isBlank()) throw Problem.invalid("'note' must not be blank");
         return request.gateway()
-                .closeCase(request.parameter(), note, Act.by(request.actor(), "exception.close", request.parameter()))
+                .closeCase(request.parameter(), note, Act.by(request.actor(), request.action(), request.parameter()))
                 .thenApply(found -> found
                         .orElseThrow(() -> new Problem(404, "exception_not_found", "there is no such exception")))
                 .thenApply(closed -> Response.json(200, json -> {

@@ -16,6 +16,7 @@ import org.payledger.server.http.Authenticator;
 import org.payledger.server.http.Fields;
 import org.payledger.server.http.Header;
 import org.payledger.server.http.JsonWriter;
+import org.payledger.server.http.Logged;
 import org.payledger.server.http.Permission;
 import org.payledger.server.http.Request;
 import org.payledger.server.http.Response;
@@ -43,10 +44,10 @@ final class KeyRoutes {
             return keys.list(request.gateway())
                     .thenApply(all -> Documents.list(all, (json, key) -> write(json, key, null)));
         });
-        routes.post("/v1/api_keys", Permission.ADMIN, this::create);
-        routes.delete("/v1/api_keys/{id}", Permission.ADMIN, request -> keys
+        routes.post("/v1/api_keys", Permission.ADMIN, Logged.API_KEY_CREATE, this::create);
+        routes.delete("/v1/api_keys/{id}", Permission.ADMIN, Logged.API_KEY_REVOKE, request -> keys
                 .revoke(actorOf(request), request.parameter()).thenApply(KeyRoutes::answer));
-        routes.postBare("/v1/api_keys/{id}/enable", Permission.ADMIN, request -> keys
+        routes.postBare("/v1/api_keys/{id}/enable", Permission.ADMIN, Logged.API_KEY_ENABLE, request -> keys
                 .turnOn(actorOf(request), request.parameter()).thenApply(KeyRoutes::answer));
     }
 

@@ -11,6 +11,7 @@ import org.payledger.ledger.model.Ids;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.server.http.JsonWriter;
 import org.payledger.server.http.Lane;
+import org.payledger.server.http.Logged;
 import org.payledger.server.http.Permission;
 import org.payledger.server.http.Problem;
 import org.payledger.server.http.Query;
@@ -23,7 +24,7 @@ final class LedgerRoutes {
     private LedgerRoutes() {}
 
     static void addTo(Routes routes) {
-        routes.postBare("/v1/snapshots", Permission.READ, LedgerRoutes::snapshot);
+        routes.postBare("/v1/snapshots", Permission.READ, Logged.NO, LedgerRoutes::snapshot);
         routes.get("/v1/balances", Permission.READ, _ -> Lane.SCANS, LedgerRoutes::balances);
         routes.get("/v1/feed", Permission.READ, request -> {
             request.query();

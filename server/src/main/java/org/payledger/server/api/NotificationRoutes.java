@@ -6,6 +6,7 @@ import org.payledger.ledger.gateway.notices.Delivery;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.server.auth.WebhookVerifier;
 import org.payledger.server.http.Fields;
+import org.payledger.server.http.Logged;
 import org.payledger.server.http.Permission;
 import org.payledger.server.http.Request;
 import org.payledger.server.http.Routes;
@@ -23,11 +24,11 @@ final class NotificationRoutes {
 
     static void addTo(Routes routes, WebhookVerifier verifier) {
         var notifications = new NotificationRoutes(NotificationFilter.of(routes));
-        routes.post("/v1/notifications", Permission.PUBLIC, request -> {
+        routes.post("/v1/notifications", Permission.PUBLIC, Logged.NO, request -> {
             verifier.checkOf(request).run();
             return notifications.deliver(request, request.json()).thenApply(outcome -> answer(outcome).response());
         });
-        routes.postLarge("/v1/notifications/batch", Permission.PUBLIC,
+        routes.postLarge("/v1/notifications/batch", Permission.PUBLIC, Logged.NO,
                 request -> Batch.start(request, Preference.REPRESENTATION, verifier.checkOf(request), "notifications",
                         notifications::item));
     }

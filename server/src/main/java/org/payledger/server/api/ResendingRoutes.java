@@ -1,6 +1,7 @@
 package org.payledger.server.api;
 
 import org.payledger.ledger.model.Act;
+import org.payledger.server.http.Logged;
 import org.payledger.server.http.Permission;
 import org.payledger.server.http.Response;
 import org.payledger.server.http.Routes;
@@ -12,8 +13,8 @@ public final class ResendingRoutes {
     private ResendingRoutes() {}
 
     public static void addTo(Routes routes) {
-        routes.delete(PATH, Permission.ADMIN, request -> request.gateway()
-                .log(Act.by(request.actor(), "cluster.end_resending", "cluster"))
+        routes.delete(PATH, Permission.ADMIN, Logged.END_RESENDING, request -> request.gateway()
+                .log(Act.by(request.actor(), request.action(), "cluster"))
                 .thenCompose(_ -> request.gateway().endResending())
                 .thenApply(ended -> Response.json(200, json -> json.startObject().field("ended", ended).endObject())));
     }

@@ -9,6 +9,7 @@ import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.Act;
 import org.payledger.ledger.model.ClockTolerance;
 import org.payledger.server.http.Fields;
+import org.payledger.server.http.Logged;
 import org.payledger.server.http.Permission;
 import org.payledger.server.http.Response;
 import org.payledger.server.http.Routes;
@@ -21,13 +22,13 @@ public final class TimeRoutes {
 
     /** @param dateMicros the nodes' clocks, which must agree with the operator's, since the move cannot be undone */
     public static void addTo(Routes routes, LongSupplier dateMicros) {
-        routes.post("/v1/cluster/time", Permission.ADMIN, request -> {
+        routes.post("/v1/cluster/time", Permission.ADMIN, Logged.ADVANCE_TIME, request -> {
             Fields body = request.fields("to", "clock");
             long to = Times.parse(body.string("to"), "to");
             long date = dateMicros.getAsLong();
             if (to > date + TOLERANCE_MICROS) throw body.invalid("to", "is ahead of the nodes' clocks");
             Gateway gateway = request.gateway();
-            Act act = Act.by(request.actor(), "cluster.advance_time", Times.format(Math.min(to, date)));
+            Act act = Act.by(request.actor(), request.action(), Times.format(Math.min(to, date)));
             // Time moves first, so that no write gets an old date once its shard has stopped waiting.
             return (body.has("clock") ? check(gateway, to, date, body) : completedFuture(false))
                     .thenCompose(areRight -> logUnlessIdle(gateway, act, areRight, to)

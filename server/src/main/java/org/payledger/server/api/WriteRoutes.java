@@ -19,6 +19,7 @@ import org.payledger.ledger.model.TransactionId;
 import org.payledger.server.http.Fields;
 import org.payledger.server.http.Json;
 import org.payledger.server.http.Limits;
+import org.payledger.server.http.Logged;
 import org.payledger.server.http.Permission;
 import org.payledger.server.http.Problem;
 import org.payledger.server.http.Query;
@@ -40,16 +41,16 @@ final class WriteRoutes {
     }
 
     void addTo(Routes routes) {
-        routes.write(ACCOUNTS, Permission.PAYMENTS, WriteRights.FOR_ACCOUNTS, Limits.BODY_BYTES, request -> {
+        routes.write(ACCOUNTS, Permission.PAYMENTS, WriteRights.FOR_ACCOUNTS, Logged.NO, Limits.BODY_BYTES, request -> {
             Answers answers = Answers.single(request, Preference.of(request));
             createAccount(request.json(), answers, 0);
             return answers;
         });
         for (Operations kind : OPERATIONS) {
-            routes.write(kind.path(), kind.permission(), WriteRights.scopesFor(kind), Limits.BODY_BYTES,
+            routes.write(kind.path(), kind.permission(), WriteRights.scopesFor(kind), Logged.NO, Limits.BODY_BYTES,
                     request -> single(request, kind));
         }
-        routes.write("/v1/batch", Permission.PAYMENTS, WriteRights.FOR_BATCHES, Limits.LARGE_BODY_BYTES,
+        routes.write("/v1/batch", Permission.PAYMENTS, WriteRights.FOR_BATCHES, Logged.NO, Limits.LARGE_BODY_BYTES,
                 request -> Batch.start(request, Preference.of(request), () -> {}, "requests", this::item));
     }
 

@@ -17,9 +17,11 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.Act;
+import org.payledger.ledger.model.Actor;
 import org.payledger.ledger.model.Register;
 import org.payledger.runtime.Loop;
 import org.payledger.server.http.Authenticator;
+import org.payledger.server.http.Logged;
 import org.payledger.server.http.Permission;
 import org.payledger.server.http.Problem;
 import org.payledger.server.http.Scope;
@@ -203,7 +205,7 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
      * @param actor the secret of the admin key that asks, here and in the other changes
      */
     public CompletableFuture<Listed> add(String actor, ApiKey key) {
-        return change(actor, "api_key.create", key.id(), table -> table.with(key, root))
+        return change(actor, Logged.API_KEY_CREATE, key.id(), table -> table.with(key, root))
                 .thenApply(written -> listed(written, key.id()))
                 .thenCompose(added -> added.on && key.isAdmin()
                         ? spares.keep(added.key).thenApply(_ -> added)
@@ -211,14 +213,14 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
     }
 
     public CompletableFuture<Listed> turnOn(String actor, String id) {
-        return change(actor, "api_key.enable", id, table -> table.turningOn(
+        return change(actor, Logged.API_KEY_ENABLE, id, table -> table.turningOn(
                 table.find(id, root).filter(table.live(root)::contains).orElseThrow(ApiKeys::notFound)))
                 .thenApply(written -> listed(written, id));
     }
 
     /** Completes once no node accepts the key. Doing it again gives the same answer. */
     public CompletableFuture<Listed> revoke(String actor, String id) {
-        return change(actor, "api_key.revoke", id, table -> table.without(listed(table, id).key, root))
+        return change(actor, Logged.API_KEY_REVOKE, id, table -> table.without(listed(table, id).key, root))
                 .thenApply(written -> listed(written, id))
                 .thenCompose(gone -> bind(gone.key).thenApply(_ -> gone));
     }
@@ -273,10 +275,10 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
     }
 
     /** The actor is judged by the very table that is edited, so a key that has been revoked changes nothing. */
-    private CompletableFuture<KeyTable> change(String actor, String action, String id, UnaryOperator<KeyTable> edit) {
+    private CompletableFuture<KeyTable> change(String actor, Logged logged, String id, UnaryOperator<KeyTable> edit) {
         Copy before = copy;
         String actorsHash = Secrets.hash(actor);
-        return edits.apply(0, Act.by(numberOf(actor), action, id), table -> {
+        return edits.apply(0, Act.by(numberOf(actor), logged.action(), id), table -> {
             KeyTable edited = edit.apply(table);
             if (!edited.equals(table) && table.working(root).stream().map(ApiKey::hash).noneMatch(actorsHash::equals))
                 throw Problem.unauthorized(REVOKED);

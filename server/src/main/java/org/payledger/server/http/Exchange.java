@@ -182,6 +182,11 @@ final class Exchange implements Request, Admission.Waiter, BiConsumer<Response, 
     }
 
     @Override
+    public String action() {
+        return endpoint.route().logged().action();
+    }
+
+    @Override
     public Gateway gateway() {
         return connection.loop.gateway();
     }

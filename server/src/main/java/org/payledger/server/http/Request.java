@@ -29,6 +29,9 @@ public sealed interface Request permits Exchange {
     /** The number by which records are to name its API key. It is 0 without an API key, or until an upgrade is finalized. */
     long actor();
 
+    /** The action of the administrative log that its route has declared. */
+    String action();
+
     /** The query, which may hold only the parameters named. */
     Query query(String... known);
 

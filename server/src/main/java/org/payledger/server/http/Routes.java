@@ -15,7 +15,7 @@ public final class Routes {
     private final Map<Class<?>, Object> provided = new HashMap<>();
 
     public Routes get(String path, Permission permission, Handler handler) {
-        return add(HttpMethod.GET, path, permission, Limits.BODY_BYTES, true, handler);
+        return add(HttpMethod.GET, path, permission, Logged.NO, Limits.BODY_BYTES, true, handler);
     }
 
     /** Like {@link #get}, for requests that do not all go in the lane that their permission implies. */
@@ -28,24 +28,26 @@ public final class Routes {
         return get(path, Permission.READ, _ -> Lane.LISTS, handler);
     }
 
-    public Routes post(String path, Permission permission, Handler handler) {
-        return add(HttpMethod.POST, path, permission, Limits.BODY_BYTES, false, handler);
+    public Routes post(String path, Permission permission, Logged logged, Handler handler) {
+        return add(HttpMethod.POST, path, permission, logged, Limits.BODY_BYTES, false, handler);
     }
 
     /** A write that a key without the permission may make if it has the right one of some scopes. */
-    public Routes write(String path, Permission permission, Set<Scope> scopes, int maxBodyBytes, Handler handler) {
+    public Routes write(String path, Permission permission, Set<Scope> scopes, Logged logged, int maxBodyBytes,
+            Handler handler) {
         return add(
-                new Route(HttpMethod.POST, path, permission, scopes, maxBodyBytes, _ -> Lane.WRITES, false, handler));
+                new Route(HttpMethod.POST, path, permission, scopes, logged, maxBodyBytes, _ -> Lane.WRITES, false,
+                        handler));
     }
 
     /** Like {@link #post}, for a request that has no fields, and at most the query parameters named. */
-    public Routes postBare(String path, Permission permission, Handler handler, String... parameters) {
-        return add(HttpMethod.POST, path, permission, Limits.BODY_BYTES, true, bare(handler, parameters));
+    public Routes postBare(String path, Permission permission, Logged logged, Handler handler, String... parameters) {
+        return add(HttpMethod.POST, path, permission, logged, Limits.BODY_BYTES, true, bare(handler, parameters));
     }
 
     /** Like {@link #post}, for bodies of up to {@link Limits#LARGE_BODY_BYTES}. */
-    public Routes postLarge(String path, Permission permission, Handler handler) {
-        return add(HttpMethod.POST, path, permission, Limits.LARGE_BODY_BYTES, false, handler);
+    public Routes postLarge(String path, Permission permission, Logged logged, Handler handler) {
+        return add(HttpMethod.POST, path, permission, logged, Limits.LARGE_BODY_BYTES, false, handler);
     }
 
     /** A request whose body is a stream of calls to the other routes, and whose response is their answers. */
@@ -54,8 +56,8 @@ public final class Routes {
                 Route.STREAM));
     }
 
-    public Routes delete(String path, Permission permission, Handler handler) {
-        return add(HttpMethod.DELETE, path, permission, Limits.BODY_BYTES, true, bare(handler));
+    public Routes delete(String path, Permission permission, Logged logged, Handler handler) {
+        return add(HttpMethod.DELETE, path, permission, logged, Limits.BODY_BYTES, true, bare(handler));
     }
 
     public List<Route> all() {
@@ -79,8 +81,8 @@ public final class Routes {
         };
     }
 
-    private Routes add(HttpMethod method, String path, Permission permission, int maxBodyBytes, boolean readsQuery,
-            Handler handler) {
+    private Routes add(HttpMethod method, String path, Permission permission, Logged logged, int maxBodyBytes,
+            boolean readsQuery, Handler handler) {
         boolean reads = method.equals(HttpMethod.GET);
         Lane lane = switch (permission) {
             case PUBLIC -> reads ? Lane.PUBLIC : Lane.NOTIFICATIONS;
@@ -89,7 +91,7 @@ public final class Routes {
             case PAYMENTS, WRITE -> Lane.WRITES;
             case ADMIN -> Lane.OPERATIONS;
         };
-        return add(new Route(method, path, permission, maxBodyBytes, _ -> lane, readsQuery, handler));
+        return add(new Route(method, path, permission, Set.of(), logged, maxBodyBytes, _ -> lane, readsQuery, handler));
     }
 
     private Routes add(Route route) {

@@ -46,19 +46,20 @@ abstract class ServerFixture {
     HttpServer start(Limits limits, EventLoopGroup group, Authenticator keys) {
         Response file = new Response(200, "text/plain", new byte[1 << 20]);
         Routes routes = new Routes()
-                .postLarge("/large", Permission.PUBLIC, _ -> text("done").now())
-                .post("/echo", Permission.PUBLIC, request -> new Response(200, "text/plain", request.body()).now())
+                .postLarge("/large", Permission.PUBLIC, Logged.NO, _ -> text("done").now())
+                .post("/echo", Permission.PUBLIC, Logged.NO,
+                        request -> new Response(200, "text/plain", request.body()).now())
                 .get("/names/{id}/text", Permission.PUBLIC, request -> text(request.parameter()).now())
                 .get("/file", Permission.PUBLIC, _ -> {
                     filesServed.incrementAndGet();
                     return file.now();
                 })
                 .get("/write", Permission.WRITE, _ -> text("done").now())
-                .post("/upload", Permission.WRITE, _ -> text("done").now())
+                .post("/upload", Permission.WRITE, Logged.NO, _ -> text("done").now())
                 .get("/wait", Permission.PUBLIC, this::hold)
                 .get("/health", Permission.PUBLIC, this::hold)
-                .post("/slow", Permission.WRITE, this::hold)
-                .post("/v1/slow", Permission.WRITE, this::hold)
+                .post("/slow", Permission.WRITE, Logged.NO, this::hold)
+                .post("/v1/slow", Permission.WRITE, Logged.NO, this::hold)
                 .stream("/v1/stream", Permission.READ)
                 .list("/page", this::hold);
         try {

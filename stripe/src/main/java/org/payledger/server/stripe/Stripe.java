@@ -15,6 +15,7 @@ import org.payledger.server.config.StripeConfig;
 import org.payledger.server.healing.EventList;
 import org.payledger.server.healing.Remote;
 import org.payledger.server.http.Header;
+import org.payledger.server.http.Logged;
 import org.payledger.server.http.Permission;
 import org.payledger.server.http.Problem;
 import org.payledger.server.http.Response;
@@ -62,7 +63,7 @@ public final class Stripe implements AutoCloseable {
 
     /** For a node with no {@code stripe} section. Stripe sends each event again, so none is lost while that is added. */
     public static void addRefusalTo(Routes routes) {
-        routes.postLarge(PATH, Permission.PUBLIC, _ -> {
+        routes.postLarge(PATH, Permission.PUBLIC, Logged.NO, _ -> {
             throw Problem.unavailable("add a stripe section with webhook_secrets, url and api_key to node.json");
         });
     }
@@ -70,7 +71,7 @@ public final class Stripe implements AutoCloseable {
     /** An event that became an exception is acknowledged too: Stripe disables an endpoint that keeps refusing. */
     public void addTo(Routes routes) {
         routes.provide(NotificationFilter.class, events::around);
-        routes.postLarge(PATH, Permission.PUBLIC, request -> {
+        routes.postLarge(PATH, Permission.PUBLIC, Logged.NO, request -> {
             byte[] body = request.body();
             signature.verify(request.header(Header.STRIPE_SIGNATURE), body);
             JsonNode event = StripeApi.parse(body);

@@ -46,6 +46,8 @@ class OldHistoryAtHandTest {
 
                 assertThat(run.status()).as("the backup into the archive: %s", run).isZero();
             }
+            assertThat(old.client().build().get("/v1/admin_log").path("data").findValuesAsString("action"))
+                    .filteredOn("backup.take"::equals).hasSize(2);
         }
     }
 

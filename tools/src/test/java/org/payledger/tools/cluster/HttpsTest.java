@@ -41,6 +41,7 @@ import org.payledger.ledger.model.SlotMap;
 import org.payledger.net.NettyLoops;
 import org.payledger.server.http.HttpServer;
 import org.payledger.server.http.Limits;
+import org.payledger.server.http.Logged;
 import org.payledger.server.http.Permission;
 import org.payledger.server.http.Response;
 import org.payledger.server.http.Routes;
@@ -68,7 +69,7 @@ class HttpsTest {
         server = new HttpServer(
                 new HttpServer.Listener(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                         loops.forCallers(), () -> tls, Limits.DEFAULT),
-                new Routes().postLarge("/echo", Permission.PUBLIC,
+                new Routes().postLarge("/echo", Permission.PUBLIC, Logged.NO,
                         request -> new Response(200, "text/plain", request.body()).now()),
                 _ -> new Gateway(noShards, LedgerRules.defaults(1), () -> SlotMap.even(1)), _ -> Permission.PUBLIC,
                 registry);

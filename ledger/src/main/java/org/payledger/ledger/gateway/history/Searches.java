@@ -1,5 +1,7 @@
 package org.payledger.ledger.gateway.history;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -27,22 +29,33 @@ import org.payledger.ledger.protocol.Reply;
 public final class Searches {
     private static final Comparator<Recorded> ORDER = Comparator.comparingLong(Recorded::time)
             .thenComparingInt(Recorded::shard).thenComparingLong(Recorded::position);
+    private static final int DATED_PER_PAGE = 100;
     /** A request with no id gives way to the notice that is taken for it, so its payment need not show this id any more. */
     private static final Pattern GENERATED_ID = Pattern.compile("re_[0-9a-f]{32}");
 
-    /** The last row that has been looked at, the list's {@linkplain Traces trace}, and whether it is one of payments. */
+    /**
+     * The last row that has been looked at, the list's {@linkplain Traces trace}, and whether it is one of payments.
+     *
+     * @param after the time that the administrative log was asked for, if the list began before it
+     */
     private record Cursor(SearchBy by, String text, long asOf, int shards, long time, int shard, long position,
-            long trace, @Since(value = 7, ignorable = true) @Nullable Boolean paymentsOnly) {
+            long trace, @Since(value = 7, ignorable = true) @Nullable Boolean paymentsOnly,
+            @Since(value = 9, ignorable = true) @Nullable Long after) {
         Cursor at(Recorded last) {
-            return new Cursor(by, text, asOf, shards, last.time(), last.shard(), last.position(), trace, paymentsOnly);
+            return new Cursor(by, text, asOf, shards, last.time(), last.shard(), last.position(), trace, paymentsOnly,
+                    after);
         }
 
         /** The place that follows every shard's rows of a time. */
         Cursor past(long micros) {
-            return new Cursor(by, text, asOf, shards, Math.min(micros, asOf), shards, 0, trace, paymentsOnly);
+            return new Cursor(by, text, asOf, shards, Math.min(micros, asOf), shards, 0, trace, paymentsOnly, after);
         }
 
-        String after(Recorded last) {
+        Cursor with(String otherText, @Nullable Long askedFor) {
+            return new Cursor(by, otherText, asOf, shards, time, shard, position, trace, paymentsOnly, askedFor);
+        }
+
+        String following(Recorded last) {
             return Cursors.format(Cursor.class, at(last));
         }
     }
@@ -64,8 +77,23 @@ public final class Searches {
 
     /** The administrative log after a time, oldest first. */
     public CompletableFuture<Page<Recorded>> administration(long after, @Nullable String cursor, int limit) {
-        return start(SearchBy.ADMINISTRATION, "", false, cursor)
-                .thenCompose(from -> page(from.time > after ? from : from.past(after), limit, _ -> true));
+        return start(SearchBy.ADMINISTRATION, "", false, cursor).thenCompose(from -> {
+            if (from.time > after || from.after != null) return completedFuture(from);
+            return firstDatedAfter(from.with(Cause.Administration.DATED, null), after).thenApply(
+                    time -> time > after ? from.past(after) : from.past(time - 1).with(from.text, after));
+        }).thenCompose(from -> page(from, limit,
+                row -> Cause.Administration.timeOf(row) > Math.max(after, from.after == null ? 0 : from.after)));
+    }
+
+    /** The ledger time of the first act whose own date is after a time, or the largest if there is none. Such acts are few. */
+    private CompletableFuture<Long> firstDatedAfter(Cursor from, long after) {
+        return page(from, DATED_PER_PAGE, row -> Cause.Administration.timeOf(row) > after).thenCompose(page -> {
+            if (!page.data().isEmpty()) return completedFuture(page.data().getFirst().time());
+            String next = page.nextCursor();
+            return next == null
+                    ? completedFuture(Long.MAX_VALUE)
+                    : firstDatedAfter(Cursors.parse(Cursor.class, next), after);
+        });
     }
 
     /** Payments as they are now. By charge or refund, those that show it now, or for which it was generated. */
@@ -89,7 +117,7 @@ public final class Searches {
         return start(by, text, true, cursor).thenCompose(from -> page(from, limit,
                 row -> row.cause() instanceof Cause.Payment
                         && (by != SearchBy.REFERENCE || text.equals(row.cause().reference())))
-                .thenCompose(page -> new PaymentPages(calls).track(page, from::after))
+                .thenCompose(page -> new PaymentPages(calls).track(page, from::following))
                 .thenApply(page -> new PaymentList(from.asOf, new Page<>(page.data().stream()
                         .filter(wanted)
                         .toList(), page.nextCursor()))));
@@ -110,7 +138,8 @@ public final class Searches {
             return EveryShard.statuses(calls).thenCompose(statuses -> {
                 long asOf = Math.max(1, calls.clock());
                 return traces.ofLedger(asOf)
-                        .thenApply(trace -> new Cursor(by, text, asOf, statuses.size(), 0, 0, 0, trace, paymentsOnly));
+                        .thenApply(trace -> new Cursor(by, text, asOf, statuses.size(), 0, 0, 0, trace, paymentsOnly,
+                                null));
             });
         }
         Cursor from = Cursors.parse(Cursor.class, cursor);
@@ -126,7 +155,7 @@ public final class Searches {
     private CompletableFuture<Page<Recorded>> page(Cursor from, int limit, Predicate<Recorded> wanted) {
         return new Merge<Recorded>((shard, last, count) -> rows(shard, last == null ? from : from.at(last), count),
                 ORDER, wanted,
-                from::after, limit, row -> Transaction.CODEC.encode(row.transaction()).length)
+                from::following, limit, row -> Transaction.CODEC.encode(row.transaction()).length)
                 .page(IntStream.range(0, from.shards).boxed().toList());
     }
 

@@ -27,6 +27,7 @@ import org.payledger.server.config.ConfigFiles;
 import org.payledger.server.http.Authenticator;
 import org.payledger.server.http.Fields;
 import org.payledger.server.http.Lane;
+import org.payledger.server.http.Logged;
 import org.payledger.server.http.Permission;
 import org.payledger.server.http.Problem;
 import org.payledger.server.http.Request;
@@ -65,26 +66,26 @@ public final class ClusterApi {
             request.query();
             return node.register().latest().thenApply(ClusterApi::answer);
         });
-        routes.post("/v1/cluster/nodes", Permission.ADMIN, this::add);
-        routes.delete("/v1/cluster/nodes/{id}", Permission.ADMIN, this::drain);
-        routes.delete("/v1/cluster/zones/{zone}", Permission.ADMIN, this::drainZone);
-        routes.post("/v1/cluster/regions", Permission.ADMIN, request -> {
+        routes.post("/v1/cluster/nodes", Permission.ADMIN, Logged.NODE_ADD, this::add);
+        routes.delete("/v1/cluster/nodes/{id}", Permission.ADMIN, Logged.NODE_DRAIN, this::drain);
+        routes.delete("/v1/cluster/zones/{zone}", Permission.ADMIN, Logged.DRAIN_ZONE, this::drainZone);
+        routes.post("/v1/cluster/regions", Permission.ADMIN, Logged.SET_REGIONS, request -> {
             Fields body = request.fields("regions");
             List<String> order = body.strings("regions");
             if (order.size() > MAX_REGIONS || order.stream().anyMatch(zone -> zone.length() > MAX_ZONE_LENGTH))
                 throw body.invalid("regions", "must be the names of 3 or 5 zones, or be empty");
             return changeIfRoom(
-                    Act.by(request.actor(), "cluster.set_regions", order.isEmpty() ? "none" : String.join(",", order)),
+                    Act.by(request.actor(), request.action(), order.isEmpty() ? "none" : String.join(",", order)),
                     map -> map.withRegions(order));
         });
-        routes.post("/v1/cluster/shards", Permission.ADMIN, request -> {
+        routes.post("/v1/cluster/shards", Permission.ADMIN, Logged.SET_SHARDS, request -> {
             int count = (int) request.fields("count").integer("count", 1, ClusterMap.MAX_SHARDS);
-            return changeIfRoom(Act.by(request.actor(), "cluster.set_shards", Integer.toString(count)),
+            return changeIfRoom(Act.by(request.actor(), request.action(), Integer.toString(count)),
                     map -> map.withShards(count));
         });
-        routes.post("/v1/cluster/finalize", Permission.ADMIN, request -> {
+        routes.post("/v1/cluster/finalize", Permission.ADMIN, Logged.FINALIZE, request -> {
             int version = (int) request.fields("version").integer("version", 1, Integer.MAX_VALUE);
-            Act act = Act.by(request.actor(), "cluster.finalize", Integer.toString(version));
+            Act act = Act.by(request.actor(), request.action(), Integer.toString(version));
             return new VersionBarrier(node, census).around(version, act, () -> reports(node.map())
                     .thenCompose(reports -> change(act, map -> Finalization.to(version, map, reports))));
         });
@@ -132,7 +133,8 @@ public final class ClusterApi {
         Address peer = peerIn(body);
         String zone = zoneIn(body);
         Integer replaces = body.has("replaces") ? (int) body.integer("replaces", 0, Integer.MAX_VALUE) : null;
-        Act act = Act.by(request.actor(), "node.add", replaces == null ? url : url + " in place of node " + replaces);
+        Act act = Act.by(request.actor(), request.action(),
+                replaces == null ? url : url + " in place of node " + replaces);
         if (replaces == null) return change(act, map -> map.adding(url, peer, zone, null));
         return reports(node.maps().current()).thenCompose(reports -> change(act,
                 map -> ZoneSpread.checked(map, map.adding(url, peer, zone, replaces), replaces, reports)));
@@ -161,7 +163,7 @@ public final class ClusterApi {
     private CompletableFuture<Response> drain(Request request) {
         if (!request.parameter().matches("[0-9]{1,9}")) throw Problem.invalid("a node's id is a number");
         int id = Integer.parseInt(request.parameter());
-        Act act = Act.by(request.actor(), "node.drain", Integer.toString(id));
+        Act act = Act.by(request.actor(), request.action(), Integer.toString(id));
         return reports(node.maps().current()).thenCompose(reports -> change(act,
                 map -> HeapRoom.checked(map, ZoneSpread.checked(map, map.draining(id), id, reports), reports)));
     }
@@ -170,7 +172,7 @@ public final class ClusterApi {
         String zone = request.parameter();
         if (zone.length() > MAX_ZONE_LENGTH)
             throw Problem.invalid("a zone has at most " + MAX_ZONE_LENGTH + " characters");
-        Act act = Act.by(request.actor(), "cluster.drain_zone", zone);
+        Act act = Act.by(request.actor(), request.action(), zone);
         return reports(node.maps().current()).thenCompose(reports -> change(act, map -> {
             ClusterMap next = map.draining(zone);
             for (Member leaving : map.present()) {

@@ -23,6 +23,7 @@ import org.payledger.server.config.NodeConfig;
 import org.payledger.server.config.NodeDirectory;
 import org.payledger.server.host.log.ClusterVersions;
 import org.payledger.server.http.Fields;
+import org.payledger.server.http.Logged;
 import org.payledger.server.http.Permission;
 import org.payledger.server.http.Problem;
 import org.payledger.server.http.Request;
@@ -61,13 +62,13 @@ public final class JoinRoutes {
     }
 
     public void addTo(Routes routes) {
-        routes.post("/v1/cluster/tokens", Permission.ADMIN, this::issue);
-        routes.delete("/v1/cluster/tokens/{id}", Permission.ADMIN, request -> {
+        routes.post("/v1/cluster/tokens", Permission.ADMIN, Logged.JOIN_TOKEN_CREATE, this::issue);
+        routes.delete("/v1/cluster/tokens/{id}", Permission.ADMIN, Logged.JOIN_TOKEN_REVOKE, request -> {
             String id = request.parameter();
             if (!id.matches("[0-9a-f]{16}")) throw Problem.invalid("a token's id is 16 hexadecimal digits");
             return answer(tokens.revoke(id, Actor.of(request.actor())).thenApply(_ -> Map.of("id", id)));
         });
-        routes.post("/v1/cluster/join", Permission.PUBLIC, this::join);
+        routes.post("/v1/cluster/join", Permission.PUBLIC, Logged.NODE_JOIN, this::join);
     }
 
     private CompletableFuture<Response> issue(Request request) {

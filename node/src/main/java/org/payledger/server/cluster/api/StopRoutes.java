@@ -13,6 +13,7 @@ import org.payledger.ledger.model.Register;
 import org.payledger.server.cluster.Census;
 import org.payledger.server.cluster.ClusterContext;
 import org.payledger.server.http.Lane;
+import org.payledger.server.http.Logged;
 import org.payledger.server.http.Permission;
 import org.payledger.server.http.Problem;
 import org.payledger.server.http.Query;
@@ -36,7 +37,7 @@ record StopRoutes(ClusterContext node, Census census, Supplier<CompletableFuture
     void addTo(Routes routes) {
         routes.get(StopCheck.PATH, Permission.READ, _ -> Lane.OPERATIONS,
                 request -> judge(waveOf(request), List.of()).thenApply(check -> Response.of(200, check)));
-        routes.postBare(StopCheck.PATH, Permission.ADMIN, request -> {
+        routes.postBare(StopCheck.PATH, Permission.ADMIN, Logged.NO, request -> {
             Wave wave = waveOf(request);
             // A refusal that the status alone explains does not need shard 0.
             return judge(wave, List.of()).thenCompose(check -> check.safe() ? reserve(wave) : completedFuture(check))
