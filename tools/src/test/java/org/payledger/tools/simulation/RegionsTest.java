@@ -178,6 +178,25 @@ final class RegionsTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theForecastCountsNoReplicaThatHasLostItsDisk(boolean losesDisk) {
+        try (Script script = shop(1, 3)) {
+            script.kill(2);
+            pay(script, 0, Duration.ofSeconds(1));
+            script.kill(1);
+            if (losesDisk) {
+                script.cluster.invariants.excuseLoss(1);
+                script.cluster.erase(1);
+            }
+            script.start(1);
+            script.runFor(15);
+
+            assertThat(losses(script, 0)).containsEntry(EAST, losesDisk ? LOSES_PAYMENTS : STOPS)
+                    .containsEntry(CENTRAL, STOPS);
+        }
+    }
+
     @Test
     void aClusterInOneZoneIsStretchedWhileItServes() {
         try (Script script = shop(1, 3)) {

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.payledger.consensus.ReplicaStatus.Phase;
 import org.payledger.server.archive.ArchiveSettings;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Member;
@@ -26,7 +27,7 @@ public record RegionStatus(String name, boolean listed, boolean leading, int nod
     public static final String SERVES = "serves";
     /** Some shard might wait, but every acknowledged payment is on a disk elsewhere. */
     public static final String STOPS = "stops";
-    /** It holds a majority of some shard, which can acknowledge payments alone. */
+    /** It holds a majority of some shard, which can acknowledge payments alone, or no other region is known to have them all. */
     public static final String LOSES_PAYMENTS = "loses_payments";
 
     /** In the regions' order. There are none unless the cluster lists some. */
@@ -45,16 +46,29 @@ public record RegionStatus(String name, boolean listed, boolean leading, int nod
         List<Shard> atRisk = shards.stream().filter(shard -> map.hasSlots(shard.id()))
                 .filter(shard -> 2 * outside(zone, map, shard.dependable()) <= voters(map, shard, reports).size())
                 .toList();
-        boolean hasMajority = atRisk.stream().map(shard -> voters(map, shard, reports))
-                .anyMatch(voters -> 2 * outside(zone, map, voters) < voters.size());
+        boolean losesPayments = atRisk.stream().anyMatch(shard -> !isKeptOutside(zone, map, shard, reports));
         int up = (int) nodes.stream().filter(reports::containsKey).count();
         // The map cannot record another leading region while shard 0 has no leader.
         return new RegionStatus(zone, regions.order().contains(zone), up > 0 && regions.leading().equals(zone),
                 nodes.size(), up,
                 (int) shards.stream().filter(shard -> nodes.stream().anyMatch(node -> node.equals(shard.leader())))
                         .count(),
-                hasMajority ? LOSES_PAYMENTS : atRisk.isEmpty() ? SERVES : STOPS,
+                losesPayments ? LOSES_PAYMENTS : atRisk.isEmpty() ? SERVES : STOPS,
                 atRisk.stream().map(Shard::id).toList());
+    }
+
+    /**
+     * Whether every acknowledged payment is on a disk elsewhere. Each was on a majority's, but a replica may have lost its own since.
+     * One that is silent is taken to have kept it.
+     */
+    private static boolean isKeptOutside(String zone, ClusterMap map, Shard shard, Map<Integer, NodeReport> reports) {
+        List<Integer> voters = voters(map, shard, reports);
+        List<Integer> intact = voters.stream().filter(node -> !reports.containsKey(node) || reports.get(node)
+                .replicaOf(shard.id()).filter(replica -> replica.phase() != Phase.REJOINING
+                        && replica.phase() != Phase.HALTED)
+                .isPresent()).toList();
+        boolean hasCurrentCopy = outside(zone, map, shard.caughtUp()) > 0;
+        return 2 * outside(zone, map, hasCurrentCopy ? voters : intact) >= voters.size();
     }
 
     /** By the leader's log, which the map only follows. */
