@@ -49,6 +49,11 @@ record ChunkCopies(Folder folder, String cluster, int shard) {
         return readRight(copy -> whole(copy, first)).entries();
     }
 
+    boolean isReadable(long first) {
+        return ifSound(folder.spares(), copy -> whole(copy, first)) != null
+                || ifSound(folder, copy -> whole(copy, first)) != null;
+    }
+
     /** Adds a chunk unless its name is taken, and returns the head of the one that is there. */
     Chunk.Head add(Chunk chunk, boolean keepsSpares) throws IOException {
         long first = chunk.head.first();

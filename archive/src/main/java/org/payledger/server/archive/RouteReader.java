@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.LogEntry;
 import org.payledger.server.archive.ChunkCopies.Listing;
 import org.payledger.server.objects.BadObject;
+import org.payledger.storage.files.FileFailures;
 
 /**
  * Reads back what a restore of one shard needs, and mends either copy of a chunk from the other on the way. Only a
@@ -31,6 +32,7 @@ public final class RouteReader {
 
     /** A month of one shard's log is read in about a fortnight, if it is scrubbed once a minute. */
     private static final int SCRUBBED_CHUNKS = 32;
+    private static final int READS_OF_A_BAD_SECTOR = 3;
 
     private final ShardArchive archive;
     private final IntSupplier clusterVersion;
@@ -100,7 +102,7 @@ public final class RouteReader {
         List<BadObject> lost = new ArrayList<>();
         for (long first : due) {
             try {
-                part.log.mend(first, keepsSpares(), scratch);
+                mendCopies(part.log, first);
             } catch (BadObject e) {
                 // So the next look at the way to the present finds it too, if it lies there.
                 sound.remove(chunks.get(first));
@@ -108,6 +110,12 @@ public final class RouteReader {
             }
         }
         return lost;
+    }
+
+    /** For how long a stretch's log has grown since it was last found whole, by whichever process. */
+    public long uncheckedMicros(Extent extent) throws IOException {
+        return extent.untilMicros()
+                - Math.max(archive.notedReach(extent.stretch()), extent.checkpoints().getLast().timeMicros());
     }
 
     private boolean keepsSpares() {
@@ -143,9 +151,25 @@ public final class RouteReader {
     private long lastOf(Stretch stretch, long first, @Nullable Listing listed) throws IOException {
         boolean looksSound = listed != null && listed.looksSound(keepsSpares());
         Long known = looksSound ? sound.get(listed) : null;
-        long last = known != null ? known : archive.log(stretch).mend(first, keepsSpares(), scratch).last();
+        long last = known != null ? known : mendCopies(archive.log(stretch), first).last();
         if (looksSound) sound.put(listed, last);
         return last;
+    }
+
+    /** A read error looks like an outage. So it counts as damage only if it comes again while the store answers other reads. */
+    private Chunk.Head mendCopies(ChunkCopies log, long first) throws IOException {
+        try {
+            return log.mend(first, keepsSpares(), scratch);
+        } catch (BadObject e) {
+            throw e;
+        } catch (IOException failure) {
+            for (int left = READS_OF_A_BAD_SECTOR; left > 0; left--) {
+                if (log.isReadable(first)) throw failure;
+                archive.cluster().origin();
+            }
+            throw BadObject.damaged(log.folder().describe(Chunk.nameOf(first)),
+                    "no copy can be read: " + FileFailures.describe(failure));
+        }
     }
 
     private Chunk.@Nullable Head headOf(Stretch stretch, @Nullable Long first) throws IOException {

@@ -41,7 +41,8 @@ final class LogCheck {
     private final ShardArchive archive;
     private final RouteReader reader;
     private boolean busy;
-    private long checkedNanos;
+    /** Null until the archive has shown when the last check was, since processes may not last a minute. */
+    private @Nullable Long checkedNanos;
     private Checkpoint.@Nullable Name newest;
     private int looksBackLeft;
     private Checkpoint.@Nullable Name spoiled;
@@ -55,7 +56,6 @@ final class LogCheck {
         this.scratch = scratch;
         archive = destination.archive.shard(host.number());
         reader = new RouteReader(archive, maps::clusterVersion, scratch);
-        checkedNanos = loop.nanoTime();
     }
 
     /** Part of a sentence for an operator. */
@@ -76,8 +76,12 @@ final class LogCheck {
      */
     void runIfDue(Extent extent, List<Extent> all, LogMark latest, int chunkBytes) {
         Chunk.Head last = extent.last();
-        if (busy || loop.nanoTime() - checkedNanos < EVERY_NANOS || last == null || extent.checkpoints().isEmpty())
+        if (busy || last == null || extent.checkpoints().isEmpty()) return;
+        if (checkedNanos == null) {
+            recallLastCheck(extent);
             return;
+        }
+        if (loop.nanoTime() - checkedNanos < EVERY_NANOS) return;
         busy = true;
         // Looking back comes first, since it can mend the latest checkpoint's first chunk.
         lookBack(extent, last, latest, chunkBytes)
@@ -87,6 +91,15 @@ final class LogCheck {
                     busy = false;
                     if (mended == null || !mended) checkedNanos = loop.nanoTime();
                 });
+    }
+
+    private void recallLastCheck(Extent extent) {
+        busy = true;
+        loop.offload(Loop.Workers.URGENT, () -> reader.uncheckedMicros(extent)).whenComplete((micros, _) -> {
+            busy = false;
+            checkedNanos = loop.nanoTime()
+                    - (micros == null ? 0 : Math.clamp(TimeUnit.MICROSECONDS.toNanos(micros), 0, EVERY_NANOS));
+        });
     }
 
     private CompletableFuture<Boolean> scrub(List<Extent> all) {

@@ -240,6 +240,34 @@ final class ArchiveRepairTest {
         assertThat(archive.store.chunks()).contains(chunk);
     }
 
+    @Test
+    void aChunkThatIsLostInBothCopiesIsWrittenAgainThoughNoProcessLastsAMinute() throws IOException {
+        archive.depositAndShip();
+        long time = archive.depositAndShip();
+        String chunk = archive.store.chunks().getLast();
+        archive.depositAndShip();
+        spoilBoth(chunk, true);
+        for (int turn = 0; turn < 4; turn++) {
+            archive.script.kill(0, 1, 2);
+            archive.script.start(0, 1, 2);
+            archive.script.runFor(45);
+        }
+        assertThat(archive.balanceAt(time)).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void soIsOneWithACopyThatGivesAReadErrorAndAnotherThatIsLost(boolean isSpareLost) throws IOException {
+        archive.depositAndShip();
+        long time = archive.depositAndShip();
+        List<String> copies = archive.store.copiesOf(archive.store.chunks().getLast());
+        archive.depositAndShip();
+        spoil(archive.store, copies.get(isSpareLost ? 1 : 0), true);
+        archive.store.spoilSectorOf(copies.get(isSpareLost ? 0 : 1));
+        archive.script.runFor(70);
+        assertThat(archive.balanceAt(time)).isEqualTo(2);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {".piece", ".volume"})
     void aMoveOfTheArchiveTakesTheSpareOfABadObject(String kind) {

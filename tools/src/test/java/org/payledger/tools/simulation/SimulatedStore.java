@@ -30,6 +30,9 @@ final class SimulatedStore implements ObjectStore {
 
     record Stored(byte[] bytes, long modifiedMillis) {}
 
+    /** The date of an object that gives a read error. */
+    private static final long ON_A_BAD_SECTOR = -1;
+
     final NavigableMap<String, Stored> objects;
 
     private final LongSupplier dateMillis;
@@ -69,6 +72,7 @@ final class SimulatedStore implements ObjectStore {
         ask(name);
         Stored object = objects.get(name);
         if (object == null) throw BadObject.missing(this, name);
+        if (object.modifiedMillis == ON_A_BAD_SECTOR) throw new IOException(describe(name) + ": Input/output error");
         return Arrays.copyOfRange(object.bytes, (int) Math.min(from, object.bytes.length),
                 (int) Math.min(from + mostBytes, object.bytes.length));
     }
@@ -113,6 +117,11 @@ final class SimulatedStore implements ObjectStore {
     List<String> copiesOf(String name) {
         String first = name.replace("/spare-", "/shard-");
         return Stream.of(first, Eras.spareOf(first)).distinct().filter(objects::containsKey).toList();
+    }
+
+    /** It gives a read error until it is written again. */
+    void spoilSectorOf(String name) {
+        objects.put(name, new Stored(Objects.requireNonNull(objects.get(name)).bytes, ON_A_BAD_SECTOR));
     }
 
     void flipBit(String name, RandomGenerator random) {
