@@ -1,5 +1,7 @@
 package org.payledger.server.process;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -8,8 +10,10 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.payledger.ledger.model.Ids;
@@ -17,6 +21,7 @@ import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.shard.state.Overlay;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.runtime.Loop;
+import org.payledger.server.cluster.Chore;
 import org.payledger.server.cluster.Maps;
 import org.payledger.server.config.NodeDirectory;
 import org.payledger.server.host.Hosts;
@@ -45,6 +50,7 @@ final class UnarchivedTransactions {
     private final Archiver archiver;
     /** Where each shard ended when it was listed. That moves while a replica replays its log. */
     private final Map<Integer, Extent> listed = new ConcurrentHashMap<>();
+    private final Set<Integer> failing = new HashSet<>();
     private volatile long listedAfterMicros = -1;
 
     UnarchivedTransactions(Loop loop, NodeDirectory directory, Maps maps, Hosts hosts, Volumes volumes,
@@ -59,17 +65,28 @@ final class UnarchivedTransactions {
 
     CompletableFuture<?> round() {
         return archiver.takenOverAsOf().thenComposeAsync(reach -> {
-            CompletableFuture<Boolean> all = CompletableFuture.completedFuture(false);
-            if (reach.isEmpty()) return all;
-            for (ShardHost host : hosts.all()) {
-                all = all.exceptionally(_ -> false).thenCompose(_ -> host.stale())
-                        .thenCompose(stale -> stale.uncommitted().thenComposeAsync(
-                                entries -> loop.offload(Loop.Workers.BACKGROUND,
-                                        () -> list(host.number(), stale.view(), entries, reach.getAsLong())),
-                                loop).whenComplete((_, _) -> stale.view().close()));
-            }
-            return all;
+            CompletableFuture<?> all = Chore.DONE;
+            if (reach.isEmpty()) return Chore.DONE;
+            for (ShardHost host : hosts.all())
+                all = all.thenCompose(_ -> list(host, reach.getAsLong()));
+            return all.thenRun(() -> {});
         }, loop);
+    }
+
+    /** It does not fail, since that would keep the other shards from being listed. */
+    private CompletableFuture<?> list(ShardHost host, long afterMicros) {
+        return host.stale().thenCompose(stale -> stale.uncommitted().thenComposeAsync(
+                entries -> loop.offload(Loop.Workers.BACKGROUND,
+                        () -> list(host.number(), stale.view(), entries, afterMicros)),
+                loop).whenComplete((_, _) -> stale.view().close())).handleAsync((_, failure) -> {
+                    if (failure == null) failing.remove(host.number());
+                    else if (failing.add(host.number()))
+                        LOG.error(
+                                "Could not list the transactions of shard {} that the restored cluster lacks, and will"
+                                        + " try again: {}",
+                                host.number(), requireNonNullElse(failure.getCause(), failure).toString());
+                    return true;
+                }, loop);
     }
 
     /**

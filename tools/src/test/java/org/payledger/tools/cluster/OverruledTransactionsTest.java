@@ -103,6 +103,34 @@ class OverruledTransactionsTest {
     }
 
     @Test
+    void aListThatCannotBeWrittenIsReportedAndHoldsNoOtherUp(@TempDir Path dir) throws Exception {
+        Path archive = dir.resolve("archive");
+        TestCluster.command("init", "--dir", dir.resolve("old").toString(), "--shards", "2", "--archive",
+                archive.toString(), "127.0.0.1:" + LocalCluster.freePorts(2));
+        try (var cluster = TestCluster.start(dir.resolve("old"))) {
+            LedgerClient ledger = cluster.client().build();
+            awaitArchive(cluster, ledger);
+            Instant asOf = ledger.snapshot().asOf();
+            for (int i = 0; i < 20; i++)
+                ledger.createAccount(NewAccount.customer("ann-" + i, "USD", 700)).join().orThrow();
+            awaitArchive(cluster, ledger);
+            cluster.nodes().kill(0);
+            assertThat(takeOver(dir, archive, "--as-of", asOf.toString()).status()).isZero();
+            Path lists = cluster.nodes().directory(0).data().resolve("taken-over");
+            Files.createDirectories(lists.resolve("shard-0.jsonl/in-the-way"));
+
+            cluster.nodes().start(0);
+
+            assertThat(linesOf(lists.resolve("shard-1.jsonl"))).isNotEmpty();
+            Path log = cluster.nodes().log(0);
+            String report = "Could not list the transactions of shard 0";
+            for (int left = 300; left > 0 && !Files.readString(log).contains(report); left--)
+                Thread.sleep(100);
+            assertThat(Files.readString(log)).contains(report);
+        }
+    }
+
+    @Test
     void itAlsoListsWhatLiesBehindAHoleInTheArchivedLog(@TempDir Path dir) throws Exception {
         Path archive = dir.resolve("archive");
         try (var cluster = startAlone(dir, archive)) {
