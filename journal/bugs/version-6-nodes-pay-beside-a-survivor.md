@@ -1,12 +1,14 @@
 # Nodes below cluster version 7 pay beside a forced survivor
 
-**Open.** A model found it on real processes at d0b00fa0. Release 0.7.0 does the same.
+**Found by** an independent tester (a model), on real processes at d0b00fa0. Release 0.7.0 does the same.
 
 **How it shows.** A cluster that 0.6.0 made runs 0.7.0 and is never finalized. All three nodes are lost. One gets a new disk, is forced with the archive, and pays a whole balance.
 The old disks then return while the archive is down, or with empty mount points, and pay the same money again after about 5 s. With the real archive mounted they obey the fence.
 
 **Cause.** `Arbitration.holdsNoFence` lets a map below version 7 go without the archive, since those versions make no fences. But a forced quorum finalizes the upgrade and makes one, which the lost nodes' map cannot know.
 
-**What might fix it.** Such nodes could wait for the archive too. Their archive has no recorded identity, so the rule needs another way to tell it from an empty mount point. That was not tried.
+**Fix.** [No version is exempt any longer.](../three-answers.md) Such nodes wait for a store that holds their shard's log.
 
-**Test.** There is none. It was shown only with real nodes of 0.6.0.
+**Test.** `UnrecordedArchiveTest.nodesThatWereLostAtVersion6DoNotPayBesideTheSurvivor`, which failed first.
+
+**Cost.** An upgrade from version 6 with a full stop needs the archive, or `skip-archive`. Nodes that return on an earlier release are not protected.

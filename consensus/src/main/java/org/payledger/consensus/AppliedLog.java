@@ -54,6 +54,9 @@ public interface AppliedLog {
     /** Whether the replica runs in a lineage, and its log is known not to have an entry of it. */
     CompletableFuture<Boolean> lacks(Arbiter.History history, long index, long hash);
 
+    /** Whether the replica runs in a lineage, and its log no longer reaches back to an entry. */
+    CompletableFuture<Boolean> hasDropped(Arbiter.History history, long index);
+
     /**
      * If the log has dropped an entry of a lineage, the first entry that it knows of that one's term. The mark has no members. Disks
      * that go back lead to an election, so that is where two histories differ.

@@ -53,12 +53,20 @@ public interface Arbiter {
 
     /**
      * Why this node's replica must not be elected without a sure majority, as part of a sentence for an operator. It does not
-     * fail: a record that cannot be read is an objection.
+     * fail: a record that cannot be read is an objection. If there is none, the election has been {@linkplain #announce announced}.
      *
      * @param isFirst whether the replica's log has nothing from any leader
      */
     default CompletableFuture<Optional<String>> objectionToElecting(int group, History history, boolean isFirst) {
         return CompletableFuture.completedFuture(Optional.empty());
+    }
+
+    /**
+     * Notes in the record that a group which has long had no leader is about to elect one, which a fence's writer must learn. It
+     * completes within seconds, whether or not that could be done.
+     */
+    default CompletableFuture<?> announce(int group) {
+        return CompletableFuture.completedFuture(true);
     }
 
     /**

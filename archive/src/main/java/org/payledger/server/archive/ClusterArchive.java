@@ -7,6 +7,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Fixed;
 import org.payledger.ledger.model.LedgerRules;
@@ -70,6 +71,16 @@ public record ClusterArchive(ObjectStore store, String cluster) {
             if (!each.isFolder() || hasObject(store, folder + each.name())) return true;
         }
         return false;
+    }
+
+    /**
+     * A bare mount point would look silent, and would take a fence or its withdrawal, which no node could then read. It may hold
+     * fences and notes that were being written as it was unmounted.
+     */
+    public void requireMounted() throws IOException {
+        if (store.list(folder()).stream().map(ObjectStore.Listed::name)
+                .allMatch(List.of(ArchiveFences.FOLDER, ElectionNotes.FOLDER)::contains))
+            throw new IOException(store.describe(folder()) + " is missing");
     }
 
     /** See {@link ObjectStore#requireFit}. */
@@ -143,14 +154,27 @@ public record ClusterArchive(ObjectStore store, String cluster) {
         store.create(folder() + FORMERS + HexFormat.of().toHexDigits(sinceMicros), FORMER.seal(new Former(location)));
     }
 
-    /** The locations from which the cluster came to this archive, if that is at {@code own}. */
-    List<Location> movedFrom(Location own) throws IOException {
-        List<Location> all = new ArrayList<>();
+    /**
+     * The locations from which the cluster came to this archive, as its map had them.
+     *
+     * @param bad hears of each note that cannot be read, which hides no other
+     */
+    public List<String> formers(Consumer<IOException> bad) throws IOException {
+        List<String> all = new ArrayList<>();
         for (ObjectStore.Listed note : store.list(folder() + FORMERS)) {
-            if (note.name().matches("[0-9a-f]{16}"))
-                all.add(new Location(FORMER.read(store, folder() + FORMERS + note.name()).location).from(baseOf(own)));
+            try {
+                if (note.name().matches("[0-9a-f]{16}"))
+                    all.add(FORMER.read(store, folder() + FORMERS + note.name()).location);
+            } catch (IOException e) {
+                bad.accept(e);
+            }
         }
         return all;
+    }
+
+    /** The same, if this archive is at {@code own}. */
+    List<Location> movedFrom(Location own, Consumer<IOException> bad) throws IOException {
+        return formers(bad).stream().map(former -> new Location(former).from(baseOf(own))).toList();
     }
 
     /** A relative location starts at a node's directory, which lies beside the archive of `up`. */

@@ -24,7 +24,7 @@ import org.payledger.storage.files.FileFailures;
  *
  * <p>
  * The caller {@linkplain #watch watches}, {@linkplain #raise raises it}, waits {@linkplain #periodFor until} every node must have
- * read the fence, and watches again. A side that was serving has then uploaded, or has disputed the fence as it stopped. If there is an objection, or it gives up for another reason, it {@linkplain #withdraw withdraws}.
+ * read the fence, and watches again. A side that was serving has then uploaded, noted its election, or disputed the fence as it stopped. If there is an objection, or it gives up for another reason, it {@linkplain #withdraw withdraws}.
  *
  * <p>
  * Each step tries every archive before it fails, so one that is out of reach never keeps another from being fenced or released, and
@@ -40,7 +40,9 @@ public final class Fence {
         /** A restore has fenced the cluster, and this fence does not supersede it. */
         TAKEOVER,
         /** A replica was serving when it read this fence's fence. */
-        DISPUTE
+        DISPUTE,
+        /** A fenced shard has begun an election since the first watch. */
+        ELECTION
     }
 
     /** @param fences those that the archive held when it showed the sign */
@@ -56,7 +58,7 @@ public final class Fence {
         void in(ClusterArchive archive) throws IOException;
     }
 
-    private record Reading(ArchiveFences fences, Map<Integer, List<Extent>> logs) {}
+    private record Reading(ArchiveFences fences, Set<String> elections, Map<Integer, List<Extent>> logs) {}
 
     private final List<ClusterArchive> archives;
     /** Null if it fences every shard. */
@@ -94,7 +96,7 @@ public final class Fence {
     }
 
     /**
-     * Reads the fences and the ends of the logs.
+     * Reads the fences, the notes of elections and the ends of the logs.
      *
      * @throws IOException if an archive cannot be read or lacks this fence's fence, and what could be read shows no objection
      */
@@ -154,6 +156,10 @@ public final class Fence {
         if (before != null && onlyShard != null && hasRivalForceRequest(onlyShard, before.fences, fences))
             found.add(new Objection(Sign.FORCED_QUORUM, archive, fences));
         if (own != null && fences.isDisputed(own)) found.add(new Objection(Sign.DISPUTE, archive, fences));
+        var notes = new ElectionNotes(archive);
+        Set<String> elections = onlyShard == null ? notes.all() : notes.of(onlyShard);
+        if (before != null && !before.elections.containsAll(elections))
+            found.add(new Objection(Sign.ELECTION, archive, fences));
 
         Map<Integer, List<Extent>> logs = new HashMap<>();
         for (int shard : shardsIn(archive)) {
@@ -164,7 +170,7 @@ public final class Fence {
         }
         if (own != null && fenced.contains(archive) && !fences.names().contains(own))
             throw new IOException(archive.store().describe(ArchiveFences.objectOf(archive, own)) + " is missing");
-        baselines.putIfAbsent(archive, new Reading(fences, logs));
+        baselines.putIfAbsent(archive, new Reading(fences, elections, logs));
     }
 
     private boolean hasRivalForceRequest(int shard, ArchiveFences before, ArchiveFences now) {
@@ -180,7 +186,7 @@ public final class Fence {
         List<IOException> failures = new ArrayList<>();
         for (ClusterArchive archive : archives) {
             try {
-                requireMounted(archive);
+                archive.requireMounted();
                 step.in(archive);
             } catch (IOException e) {
                 failures.add(e);
@@ -189,14 +195,5 @@ public final class Fence {
         if (failures.size() == 1) throw failures.getFirst();
         if (!failures.isEmpty())
             throw new IOException(failures.stream().map(FileFailures::describe).collect(Collectors.joining("; ")));
-    }
-
-    /**
-     * A bare mount point would look silent, and would take a fence or its withdrawal, which no node could then read. It may hold
-     * fences that were being written as it was unmounted.
-     */
-    private static void requireMounted(ClusterArchive archive) throws IOException {
-        if (archive.store().list(archive.folder()).stream().allMatch(each -> each.name().equals(ArchiveFences.FOLDER)))
-            throw new IOException(archive.store().describe(archive.folder()) + " is missing");
     }
 }

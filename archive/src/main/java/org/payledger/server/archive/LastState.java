@@ -2,6 +2,7 @@ package org.payledger.server.archive;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -10,6 +11,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Arbiter.History;
+import org.payledger.consensus.LogEntry;
 import org.payledger.consensus.LogMark;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
@@ -120,15 +122,40 @@ public final class LastState {
         return archive.entryAt(extent, last.last()).map(entry -> markOf(entry.term(), last.last(), entry.hash()));
     }
 
-    /** Whether it is known to differ from a log of its lineage that is in the term of this mark where this one ends. It blocks. */
-    public boolean differsFrom(LogMark termStart) throws IOException {
-        if (endWithTerm().filter(end -> end.term() != termStart.term()).isPresent()) return true;
-        return archive.entryAt(extent, termStart.index()).filter(entry -> entry.hash() != termStart.hash()).isPresent();
+    /**
+     * Whether a log of its lineage, which has dropped the place where this one ends, had the same entry there. Disks that go back lead
+     * to an election, so the logs are one if they share an entry of the term in which this ends. It blocks.
+     *
+     * @param known the first entry that the other log knows of its term at that place
+     * @param beginsTerm whether that is known to be the term's first
+     */
+    public Answer isInLogWith(LogMark known, boolean beginsTerm) throws IOException {
+        if (Chunk.TermStart.of(known).equals(last.termStart())) return Answer.YES;
+        if (last.termStart() != null && beginsTerm) return Answer.NO;
+        Optional<LogMark> end = endWithTerm();
+        if (end.isPresent() && end.get().term() != known.term()) return Answer.NO;
+        Optional<LogEntry> own = archive.entryAt(extent, known.index());
+        if (own.isPresent() && own.get().hash() != known.hash()) return Answer.NO;
+        return own.isPresent() && end.isPresent() ? Answer.YES : Answer.UNKNOWN;
     }
 
-    /** Whether the term in which it ends is known to have begun with another entry than this. It reads nothing. */
-    public boolean beganOtherThan(LogMark termStart) {
-        return last.termStart() != null && !last.termStart().equals(Chunk.TermStart.of(termStart));
+    /** Whether it lies further on in the same stretch of the same archive. */
+    public boolean goesOnFrom(LastState other) {
+        return archive.equals(other.archive) && extent.stretch().equals(other.extent.stretch())
+                && last.last() > other.last.last();
+    }
+
+    /** The checkpoints of its stretch that are ahead of the log, as one can be until the next upload. It blocks. */
+    public List<LogMark> checkpointsBeyond() throws IOException {
+        List<LogMark> marks = new ArrayList<>();
+        for (Checkpoint.Name name : extent.checkpoints()) {
+            try {
+                if (name.index() > last.last()) marks.add(archive.checkpoint(extent.stretch(), name).mark());
+            } catch (BadObject _) {
+                // It shows nothing either way.
+            }
+        }
+        return marks;
     }
 
     /** See {@link ShardArchive#agreesWith}. */

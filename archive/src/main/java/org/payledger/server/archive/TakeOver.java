@@ -10,7 +10,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -56,17 +61,28 @@ public final class TakeOver implements AutoCloseable {
      */
     private record Successor(@Nullable String archive, long reachMicros, int number) {}
 
+    /**
+     * An archive that a cluster has left, and which nodes that missed the move still read. It may have been left for being lost or
+     * for hanging, so only an objection from there holds the takeover up.
+     *
+     * @param later the archive whose notes led to it
+     */
+    private record Former(Place place, Place later, Fence fence) {}
+
     private interface Step {
-        void on(Fence fence) throws IOException;
+        void run() throws IOException;
     }
 
     private static final Sealed<Successor> FORMAT = new Sealed<>(0x504c4154, Successor.class);
 
     private final Function<Location, ObjectStore> opener;
     private final Executor briefly;
-    private final Map<Location, ObjectStore> stores = new HashMap<>();
+    private final Map<Location, ObjectStore> stores = new ConcurrentHashMap<>();
     private final List<Place> places = new ArrayList<>();
     private final List<String> unreached = new ArrayList<>();
+    /** A step that was given up for being slow may still add to them. */
+    private final Set<String> unfencedFormers = new CopyOnWriteArraySet<>();
+    private final List<Former> formers = new CopyOnWriteArrayList<>();
     private final List<String> successors = new ArrayList<>();
     private final Map<String, ClusterArchive.Move> lastMoves = new HashMap<>();
     /** For each cluster, those that have fenced it. */
@@ -85,7 +101,8 @@ public final class TakeOver implements AutoCloseable {
     }
 
     /**
-     * Finds where a takeover has to fence, and writes nothing. What cannot be read is {@link #unreached}.
+     * Finds where a takeover has to fence, and writes nothing. What cannot be read is {@link #unreached}, and an archive that
+     * is there is fenced whatever else of it is damaged.
      *
      * @param sources archives of the cluster that is restored, and of any other that may be the ledger
      * @param briefly runs work that may never end, and waits a while for it
@@ -95,15 +112,7 @@ public final class TakeOver implements AutoCloseable {
         List<Place> found = new ArrayList<>(sources);
         for (int next = 0; next < found.size(); next++) {
             Place place = found.get(next);
-            try {
-                takeOver.archiveAt(place).origin();
-                takeOver.leadsOf(place).stream().filter(lead -> !found.contains(lead)).forEach(found::add);
-                if (takeOver.archiveAt(place).lastShard() >= 0) takeOver.haveRun.add(place.cluster);
-                takeOver.places.add(place);
-            } catch (IOException e) {
-                takeOver.unreached.add("the archive of the cluster " + place.cluster + " in " + place.location
-                        + " cannot be read: " + FileFailures.describe(e));
-            }
+            takeOver.survey(place).stream().filter(lead -> !found.contains(lead)).forEach(found::add);
         }
         takeOver.lastMoves.forEach((cluster, move) -> {
             if (move.successor() == null)
@@ -149,7 +158,12 @@ public final class TakeOver implements AutoCloseable {
 
     /** For each history that the fence may fail to stop, part of a sentence that says why. */
     public List<String> unreached() {
-        return List.copyOf(unreached);
+        return unreached.stream().distinct().toList();
+    }
+
+    /** The same for the former archives, once the fence has been raised. */
+    public List<String> unfencedFormers() {
+        return List.copyOf(unfencedFormers);
     }
 
     /** The same as the other {@code raiseFence}, for a takeover that must fence every archive. */
@@ -170,22 +184,29 @@ public final class TakeOver implements AutoCloseable {
             throws IOException {
         Fence fence = fence();
         watch(fence, missed);
+        places.forEach(place -> findFormers(place, place));
+        watchFormers();
         pause.waitOutUploads();
         watch(fence, missed);
+        watchFormers();
         String name = ArchiveFences.ofTakeOver(cluster);
         raised = name;
         try {
+            List<IOException> faults = new ArrayList<>();
             try {
-                fence.raise(name, to -> contentsOf(to, archive, reachIn(to, source)));
+                fence.raise(name, to -> contentsOf(to, to, archive, source, faults::add));
             } catch (IOException e) {
-                missed.accept(e);
+                faults.add(e);
             }
-            for (Place place : places) {
-                tryInFormersOf(place,
-                        former -> former.raise(name, to -> contentsOf(to, archive, reachIn(archiveAt(place), source))));
+            for (IOException fault : faults)
+                missed.accept(fault);
+            for (Former former : formers) {
+                tryIn(former.place, () -> former.fence.raise(name,
+                        to -> contentsOf(to, archiveAt(former.later), archive, source, _ -> {})));
             }
             pause.waitOutUploads();
             watch(fence, missed);
+            watchFormers();
         } catch (IOException e) {
             try {
                 withdraw();
@@ -204,7 +225,7 @@ public final class TakeOver implements AutoCloseable {
             fence().withdraw(name);
             raised = null;
         } finally {
-            places.forEach(place -> tryInFormersOf(place, former -> former.withdraw(name)));
+            formers.forEach(former -> tryIn(former.place, () -> former.fence.withdraw(name)));
         }
     }
 
@@ -219,49 +240,81 @@ public final class TakeOver implements AutoCloseable {
         } catch (IOException e) {
             missed.accept(e);
         }
-        if (objection.isEmpty()) return;
-        ClusterArchive archive = objection.get().archive();
-        throw new Declined(switch (objection.get().sign()) {
+        if (objection.isPresent()) throw declinedFor(objection.get());
+    }
+
+    private void watchFormers() throws Declined {
+        List<Fence.Objection> found = new CopyOnWriteArrayList<>();
+        formers.forEach(former -> tryIn(former.place, () -> former.fence.watch().ifPresent(found::add)));
+        if (!found.isEmpty()) throw declinedFor(found.getFirst());
+    }
+
+    private static Declined declinedFor(Fence.Objection objection) {
+        ClusterArchive archive = objection.archive();
+        return new Declined(switch (objection.sign()) {
             case UPLOAD -> "the cluster " + archive.cluster() + " still uploads to "
                     + archive.store().describe(archive.folder())
                     + ", so it may be serving. Stop all its nodes, and give the command again";
             case DISPUTE -> "the cluster " + archive.cluster() + " was serving when it read the fence in "
                     + archive.store().describe(archive.folder())
                     + ". Let it upload its last payments, stop all its nodes, and give the command again";
+            case ELECTION -> "the cluster " + archive.cluster() + " has begun to serve again, and may have taken"
+                    + " payments that " + archive.store().describe(archive.folder())
+                    + " lacks. Let it upload them, stop all its nodes, and give the command again";
             case TAKEOVER, FORCED_QUORUM -> "another restore is taking the ledger over. Let only one of them run";
         });
     }
 
-    private static byte[] contentsOf(ClusterArchive fenced, @Nullable Location archive, long reachMicros)
-            throws IOException {
-        return FORMAT.seal(new Successor(archive == null ? null : archive.text(), reachMicros,
-                latestIn(fenced).map(last -> last.number + 1).orElse(0)));
+    /**
+     * It does not fail, since any fence stops the old nodes. With no time in it, they can only list too much.
+     *
+     * @param measured the archive that shows how much of the cluster's history there is
+     */
+    private byte[] contentsOf(ClusterArchive fenced, ClusterArchive measured, @Nullable Location archive, Source source,
+            Consumer<IOException> bad) {
+        long reachMicros = 0;
+        int number = successors.size();
+        try {
+            reachMicros = reachIn(measured, source);
+            number = latestIn(fenced).map(last -> last.number + 1).orElse(0);
+        } catch (IOException e) {
+            bad.accept(e);
+        }
+        return FORMAT.seal(new Successor(archive == null ? null : archive.text(), reachMicros, number));
     }
 
-    /**
-     * Nodes that missed a move read only the archive before it, which may have no note of it. That may have been given up for
-     * being lost or for hanging, so it must not hold the takeover up.
-     */
-    private void tryInFormersOf(Place place, Step step) {
+    private void findFormers(Place place, Place later) {
+        List<Location> noted = new CopyOnWriteArrayList<>();
+        tryIn(place, () -> noted.addAll(archiveAt(place).movedFrom(place.location,
+                bad -> unfencedFormers
+                        .add("the note of a former archive cannot be read: " + FileFailures.describe(bad)))));
+        for (Location location : noted) {
+            var former = new Place(location, place.cluster);
+            if (places.contains(former) || formers.stream().anyMatch(each -> each.place.equals(former))) continue;
+            Set<String> superseded = new CopyOnWriteArraySet<>(successors);
+            if (!tryIn(former, () -> {
+                archiveAt(former).requireMounted();
+                superseded.addAll(ArchiveFences.in(archiveAt(former)).successors());
+            })) continue;
+            formers.add(new Former(former, later, Fence.aroundClusters(List.of(archiveAt(former)), superseded)));
+            findFormers(former, later);
+        }
+    }
+
+    /** Says whether a step for the former archives has succeeded in time, and otherwise notes why not. */
+    private boolean tryIn(Place place, Step step) {
+        var failure = new AtomicReference<>(Optional.of("it does not answer"));
         briefly.execute(() -> {
-            List<Place> line = new ArrayList<>(List.of(place));
-            for (int next = 0; next < line.size(); next++) {
-                Location location = line.get(next).location;
-                try (ObjectStore store = opener.apply(location)) {
-                    var archive = new ClusterArchive(store, place.cluster);
-                    archive.origin();
-                    try {
-                        if (next > 0) step.on(Fence.aroundClusters(List.of(archive), successors));
-                    } finally {
-                        archive.movedFrom(location).stream().map(former -> new Place(former, place.cluster))
-                                .filter(former -> !places.contains(former) && !line.contains(former))
-                                .forEach(line::add);
-                    }
-                } catch (IOException _) {
-                    // Nodes that cannot read it either wait for it.
-                }
+            try {
+                step.run();
+                failure.set(Optional.empty());
+            } catch (IOException e) {
+                failure.set(Optional.of(FileFailures.describe(e)));
             }
         });
+        Optional<String> why = failure.get();
+        why.ifPresent(reason -> unfencedFormers.add(place.location + ": " + reason));
+        return why.isEmpty();
     }
 
     /** The archives of the clusters that have fenced one. */
@@ -283,22 +336,45 @@ public final class TakeOver implements AutoCloseable {
         stores.values().forEach(ObjectStore::close);
     }
 
-    private List<Place> leadsOf(Place place) throws IOException {
+    /** Returns the places to which one leads. No fault in it hides the rest. */
+    private List<Place> survey(Place place) {
         ClusterArchive archive = archiveAt(place);
         List<Place> leads = new ArrayList<>();
-        archive.movedTo(place.location).forEach(next -> leads.add(new Place(next, place.cluster)));
-        archive.moveAfter(0).ifPresent(move -> lastMoves.merge(place.cluster, move,
-                (one, other) -> one.mapVersion() > other.mapVersion() ? one : other));
-        for (String cluster : ArchiveFences.in(archive).successors()) {
+        List<String> fencedBy = new ArrayList<>();
+        if (!tryToRead(place, () -> {
+            archive.requireMounted();
+            fencedBy.addAll(ArchiveFences.in(archive).successors());
+            if (archive.lastShard() >= 0) haveRun.add(place.cluster);
+        })) return leads;
+        places.add(place);
+        tryToRead(place, archive::origin);
+        tryToRead(place, () -> archive.moveAfter(0).ifPresent(move -> lastMoves.merge(place.cluster, move,
+                (one, other) -> one.mapVersion() > other.mapVersion() ? one : other)));
+        tryToRead(place,
+                () -> archive.movedTo(place.location).forEach(next -> leads.add(new Place(next, place.cluster))));
+        for (String cluster : fencedBy) {
             fencers.computeIfAbsent(place.cluster, _ -> new ArrayList<>()).add(cluster);
             if (successors.contains(cluster)) continue;
             successors.add(cluster);
-            String location = fenceStatusOf(cluster, archive).archive;
-            if (location == null) unreached.add("the cluster " + cluster + " took over before, with no archive");
-            else
-                leads.add(new Place(new Location(location), cluster));
+            tryToRead(place, () -> {
+                String location = fenceStatusOf(cluster, archive).archive;
+                if (location == null) unreached.add("the cluster " + cluster + " took over before, with no archive");
+                else
+                    leads.add(new Place(new Location(location), cluster));
+            });
         }
         return leads.stream().distinct().toList();
+    }
+
+    private boolean tryToRead(Place place, Step step) {
+        try {
+            step.run();
+            return true;
+        } catch (IOException e) {
+            unreached.add("the archive of the cluster " + place.cluster + " in " + place.location + " cannot be read: "
+                    + FileFailures.describe(e));
+            return false;
+        }
     }
 
     /** The source has only so much of an earlier cluster's history as it was given. */

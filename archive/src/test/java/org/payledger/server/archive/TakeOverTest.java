@@ -86,7 +86,7 @@ final class TakeOverTest {
     void aBareDirectoryIsNotTakenForTheArchive() {
         try (var takeOver = TakeOver.from(List.of(new TakeOver.Place(second, "old")), Location::open)) {
             assertThat(takeOver.places()).isEmpty();
-            assertThat(takeOver.unreached()).singleElement().asString().contains("origin is missing");
+            assertThat(takeOver.unreached()).singleElement().asString().contains("cluster-old is missing");
         }
     }
 
@@ -95,7 +95,7 @@ final class TakeOverTest {
         takeOver("earlier", () -> {});
         try (var takeOver = TakeOver.from(List.of(new TakeOver.Place(first, "old")), Location::open)) {
             assertThat(takeOver.places()).hasSize(1);
-            assertThat(takeOver.unreached()).singleElement().asString().contains("earlier", "origin is missing");
+            assertThat(takeOver.unreached()).singleElement().asString().contains("cluster-earlier is missing");
         }
     }
 
@@ -141,10 +141,45 @@ final class TakeOverTest {
         try (var takeOver = TakeOver.from(List.of(new TakeOver.Place(first, "old")), Location::open)) {
             takeOver.raiseFence("new", null, new TakeOver.Source("old", 0), () -> {});
             assertThat(ArchiveFences.in(former).successor()).contains("new");
+            assertThat(takeOver.unfencedFormers()).singleElement().asString().contains(lost.text());
             takeOver.withdraw();
         }
         assertThat(ArchiveFences.in(former).successor()).isEmpty();
         assertThat(lost.directory()).doesNotExist();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"origin", "moves/0000000000000007", "claims/taken-over-by-earlier",
+            "formers/0000000000000001"})
+    void anArchiveWithADamagedObjectIsFencedAndTheObjectIsNamed(String object) throws IOException {
+        ClusterArchive moved = movedToSecond();
+        old.noteFormer(second.text(), 1);
+        takeOver("earlier", () -> begun(second, "earlier"));
+        Files.writeString(Path.of(first.text(), "cluster-old", object), "rot");
+        List<String> doubts = new ArrayList<>();
+
+        try (var takeOver = TakeOver.from(List.of(new TakeOver.Place(first, "old")), Location::open)) {
+            takeOver.raiseFence("new", null, new TakeOver.Source("unknown", 0), () -> {},
+                    failure -> doubts.add(failure.getMessage()));
+            doubts.addAll(takeOver.unreached());
+            doubts.addAll(takeOver.unfencedFormers());
+        }
+
+        assertThat(ArchiveFences.in(old).successors()).contains("new");
+        assertThat(ArchiveFences.in(moved).successors()).contains("new");
+        assertThat(doubts).anyMatch(doubt -> doubt.contains(object + " is damaged"));
+    }
+
+    @Test
+    void anUploadToAFormerArchiveDeclinesIt() throws IOException {
+        ClusterArchive former = begun(second, "old");
+        old.noteFormer(second.text(), 1);
+
+        assertThatThrownBy(() -> takeOver("new", () -> {
+            if (ArchiveFences.in(former).successor().isPresent()) upload(former, 1);
+        })).isInstanceOf(TakeOver.Declined.class).hasMessageContaining("still uploads");
+
+        assertThat(ArchiveFences.in(old).and(ArchiveFences.in(former)).successor()).isEmpty();
     }
 
     @Test

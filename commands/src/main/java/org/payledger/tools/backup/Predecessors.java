@@ -60,6 +60,7 @@ final class Predecessors implements AutoCloseable {
             laterAmong(rivals.stream().filter(place -> !place.cluster().equals(point.history())).toList())
                     .forEach(later -> say.accept("This gives up a later history: " + later));
         if (!isOldClusterGone && !unreached.isEmpty()) throw unfenced(String.join("; ", unreached));
+        unreached.stream().distinct().forEach(why -> say.accept("Part of the old cluster may get no fence: " + why));
         if (takeOver.places().isEmpty()) {
             beginArchive();
             return;
@@ -82,6 +83,9 @@ final class Predecessors implements AutoCloseable {
             throw unfenced(CommandFailure.describe(e));
         }
         missed.forEach(why -> say.accept("An archive of the old cluster could not be fenced or watched: " + why));
+        takeOver.unfencedFormers()
+                .forEach(why -> say.accept("A former archive of the old cluster could not be fenced or"
+                        + " watched, so make sure that no node which missed the move from it ever starts: " + why));
         if (wantsLatest) source.requireLatest(laterAmong(rivals));
     }
 
@@ -154,6 +158,7 @@ final class Predecessors implements AutoCloseable {
     }
 
     private boolean mayBeTheLedger(ClusterArchive other) {
+        if (other.cluster().equals(source.point().history())) return true;
         try {
             return !ClusterMap.isCopy(other.cluster())
                     && other.origin().rules().ledgerId() == source.point().rules().ledgerId();

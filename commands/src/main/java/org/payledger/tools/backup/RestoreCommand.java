@@ -172,9 +172,16 @@ public final class RestoreCommand implements Callable<Integer> {
                 : fetchHere(directory, empty, sites, restoration);
         out.println("Restored the ledger as of " + Times.format(point.timeMicros()) + ".");
         found.notes().forEach(out::println);
-        if (!takesOver) out.println("This is a copy, so the old cluster can still pay. Use --take-over to replace it.");
-        else if (ClusterMap.isCopy(map.cluster()))
+        if (!takesOver) {
+            out.println("This is a copy, so the old cluster can still pay. Use --take-over to replace it.");
+            if (asOf == null) {
+                out.println(
+                        "The source cannot show that the ledger ended at that time. An archive that was moved, cut off"
+                                + " or put back in time ends early, so compare the time with your own records.");
+            }
+        } else if (ClusterMap.isCopy(map.cluster())) {
             out.println("This replaces a copy, and does not stop the cluster which that was copied from.");
+        }
         InitCommand.report(out, directory, map, nodes.security());
         if (onNodes)
             out.println("Each node fetches its shards from " + restoration.location() + " when it first starts.");

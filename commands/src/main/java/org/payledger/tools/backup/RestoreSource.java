@@ -20,6 +20,7 @@ import org.payledger.server.api.Times;
 import org.payledger.server.archive.ArchiveFences;
 import org.payledger.server.archive.ArchiveSettings;
 import org.payledger.server.archive.ClusterArchive;
+import org.payledger.server.archive.ElectionNotes;
 import org.payledger.server.archive.RestorePlanner;
 import org.payledger.server.archive.RestorePoint;
 import org.payledger.server.archive.TakeOver;
@@ -122,8 +123,10 @@ final class RestoreSource {
             else
                 throw undecided(CommandFailure.describe(Objects.requireNonNull(backup.failure())), archives, backups);
         }
-        if (histories.size() > 1 && asOf == null) {
-            histories.removeAll(outrankedAmong(archives, backups));
+        if (histories.size() > 1) {
+            Set<String> unused = unusedAmong(archives, backups);
+            if (!unused.containsAll(histories)) histories.removeAll(unused);
+            if (histories.size() > 1 && asOf == null) histories.removeAll(outrankedAmong(archives, backups));
             if (histories.size() == 1) {
                 archives.removeIf(archive -> !histories.contains(archive.cluster()));
                 backups.removeIf(backup -> backup.point() != null && !histories.contains(backup.point().history()));
@@ -152,6 +155,18 @@ final class RestoreSource {
                 && planner.spans().stream().noneMatch(span -> span.untilMicros() >= newest.timeMicros()))
             throw undecided(newest.name() + " may hold what the archive beside it lacks", archives, backups);
         return planned(archives.getFirst().cluster(), planner);
+    }
+
+    /** The clusters whose folders a takeover has begun, and which have never run. */
+    private static Set<String> unusedAmong(List<ClusterArchive> archives, List<Vault.Listed> backups)
+            throws IOException {
+        Set<String> unused = new HashSet<>();
+        for (ClusterArchive archive : archives) {
+            if (archive.lastShard() < 0 && new ElectionNotes(archive).all().isEmpty()
+                    && backups.stream().noneMatch(backup -> backup.isOf(archive.cluster())))
+                unused.add(archive.cluster());
+        }
+        return unused;
     }
 
     /** The clusters that another has taken over from, if that one can be restored from here, and those that took over and never ran. */

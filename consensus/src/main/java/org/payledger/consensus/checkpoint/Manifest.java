@@ -37,6 +37,11 @@ public record Manifest(Position last, Membership members, List<StoredFile> files
         return new Manifest(last, members, List.of(), List.of(), null);
     }
 
+    /** The same for a state that was rebuilt from a copy of the log, whose last entry is the first that is known of its term. */
+    public static Manifest ofCopy(Position last, Membership members) {
+        return new Manifest(last, members, List.of(), last.index() == 0 ? List.of() : List.of(last), null);
+    }
+
     public static Manifest decode(byte[] bytes) {
         return CODEC.read(new Decoder(bytes));
     }

@@ -48,6 +48,10 @@ final class Candidate implements Role {
         return hasSuspendedVoter || raft.isSuspended();
     }
 
+    boolean isInDoubt() {
+        return isWarned() || !hasSureMajority();
+    }
+
     /** Moves on if it has a quorum. Its own vote counts only once it is synced. */
     void decide() {
         if (!raft.isStateSynced() || raft.abstains) return;
@@ -59,7 +63,7 @@ final class Candidate implements Role {
         });
         // Only the pre-vote waits, since no vote that is not sure counts without one.
         awaitsLookout = hasQuorum && roster == null && !raft.allowsUnsureVotes()
-                && (isWarned() || !hasSureMajority());
+                && (isInDoubt() || raft.owesAnnouncement);
         if (!hasQuorum || awaitsLookout) return;
         if (roster == null) raft.stand(granted);
         else

@@ -64,6 +64,7 @@ public final class Raft {
     private long unsureVotesAllowedUntil;
     private long suspendedUntil;
     private long glancedUntil;
+    boolean owesAnnouncement;
     private Position committedElsewhere = Position.START;
 
     /** Starts as a follower, at time 0. */
@@ -178,6 +179,16 @@ public final class Raft {
     /** Whether such an election has a sure voter, so that {@link #glanced} will do. */
     public boolean needsOnlyAGlance() {
         return role instanceof Candidate candidate && candidate.sureVoters() > 0 && !candidate.isWarned();
+    }
+
+    /** While it is owed, even an election with a sure majority {@linkplain #awaitsLookout waits}. */
+    public void oweAnnouncement(boolean isOwed) {
+        owesAnnouncement = isOwed;
+    }
+
+    /** Whether an election waits for nothing else. */
+    public boolean awaitsOnlyAnnouncement() {
+        return role instanceof Candidate candidate && candidate.awaitsLookout && !candidate.isInDoubt();
     }
 
     /** Says that nothing shows the log to have lost entries, so that for a moment a minority of sure voters is enough. */

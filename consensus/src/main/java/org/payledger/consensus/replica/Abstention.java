@@ -16,7 +16,7 @@ import org.payledger.consensus.core.Raft;
  */
 final class Abstention {
     /** An ordinary election is over long before this, and no other history can begin to serve within it. */
-    private static final long ABSENCE_NANOS = TimeUnit.SECONDS.toNanos(4);
+    static final long ABSENCE_NANOS = TimeUnit.SECONDS.toNanos(4);
     /** Longer than a node goes between two readings of the fences, and shorter than the silence that a fence's writer waits for. */
     private static final long SERVING_NANOS = TimeUnit.SECONDS.toNanos(5);
 

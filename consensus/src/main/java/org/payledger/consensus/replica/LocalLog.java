@@ -110,6 +110,14 @@ final class LocalLog implements AppliedLog {
     }
 
     @Override
+    public CompletableFuture<Boolean> hasDropped(History history, long index) {
+        return CompletableFuture.supplyAsync(() -> {
+            Run<?> run = runs.get();
+            return run != null && history.equals(history()) && index < run.raft.log().base().index();
+        }, loop);
+    }
+
+    @Override
     public CompletableFuture<Optional<LogMark>> termStartOfDropped(History history, long index) {
         return CompletableFuture.supplyAsync(() -> Optional.ofNullable(runs.get())
                 .filter(run -> history.equals(history()) && index < run.raft.log().base().index())

@@ -3,6 +3,7 @@ package org.payledger.consensus.replica;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +19,7 @@ import org.payledger.runtime.Loop;
  * Asks every node for its lineage before an election in which no voter is sure. Nodes that a force request took for gone
  * come back unsure, so that is their only way to serve beside the survivor. A node that does not answer is passed over, or
  * one dead node would keep the cluster down after a loss of power. The {@link Arbiter} is asked too, and is never passed over. It alone is asked if some voter is sure, but too few to vouch for the log.
+ * A sure majority only tells it of an election, if the group has long had no leader.
  */
 final class Lookout {
     /** The nodes that were added while this one was away call it twice a second, and it cannot ask them until then. */
@@ -25,6 +27,7 @@ final class Lookout {
 
     private static final String ADOPTED = "it holds the archive's copy, which serves only by a force request. Run"
             + " `payledger cluster force-quorum` again, or bring the lost nodes back";
+    private static final String RIVALS = "other nodes hold the shard from another forced quorum";
 
     private final Site site;
     private final Jobs jobs;
@@ -36,6 +39,7 @@ final class Lookout {
     private @Nullable String objection;
     private boolean asking;
     private long askAt = INTRODUCTION_NANOS;
+    private long announceFrom;
 
     Lookout(Site site, Jobs jobs, boolean isNew) {
         this.site = site;
@@ -74,9 +78,15 @@ final class Lookout {
             rivals = List.of();
             objection = null;
             askAt = now + INTRODUCTION_NANOS;
+            announceFrom = now + Abstention.ABSENCE_NANOS;
             store(Bar.ADOPTED, false);
         }
         store(Bar.SUSPENDED, raft.isSuspended());
+        raft.oweAnnouncement(now >= announceFrom && fenceStatusOf(site, run.lineage) != Arbiter.FenceStatus.NOT_KEPT);
+        if (raft.awaitsOnlyAnnouncement()) {
+            if (!asking) announce(run, now);
+            return;
+        }
         boolean isBrief = raft.needsOnlyAGlance();
         if (asking || !raft.awaitsLookout() || (now < askAt && (!isBrief || objection != null))) return;
         asking = true;
@@ -89,11 +99,15 @@ final class Lookout {
                 .map(node -> site.ask(node, new Request.Compare())
                         .thenAccept(answer -> found.put(node, Wire.LINEAGES.read(new Decoder(answer)))))
                 .toArray(CompletableFuture<?>[]::new)).exceptionally(_ -> null);
-        answers.thenCompose(
-                _ -> site.roster().arbiter().objectionToElecting(site.group(), historyOf(run.lineage), isFirst))
+        // The arbiter announces an election that it agrees to, so it is asked last.
+        answers.thenComposeAsync(_ -> bars.contains(Bar.ADOPTED)
+                || found.values().stream().anyMatch(theirs -> isRival(theirs, run.lineage))
+                        ? CompletableFuture.completedFuture(Optional.of(bars.contains(Bar.ADOPTED) ? ADOPTED : RIVALS))
+                        : site.roster().arbiter().objectionToElecting(site.group(), historyOf(run.lineage), isFirst),
+                site.loop())
                 .thenAcceptAsync(objected -> run.handle(() -> {
                     asking = false;
-                    objection = objected.orElse(bars.contains(Bar.ADOPTED) ? ADOPTED : null);
+                    objection = objected.orElse(null);
                     if (objection != null) askAt = now + site.timing().solitude();
                     found.values().removeIf(theirs -> !isRival(theirs, run.lineage));
                     rivals = List.copyOf(found.keySet());
@@ -101,6 +115,15 @@ final class Lookout {
                     if (isBrief) raft.glanced();
                     else if (rivals.isEmpty() && asked.containsAll(audience(run))) raft.allowUnsureVotes();
                 }), site.loop());
+    }
+
+    private void announce(Run<?> run, long now) {
+        asking = true;
+        site.roster().arbiter().announce(site.group()).thenRunAsync(() -> run.handle(() -> {
+            asking = false;
+            announceFrom = now + Abstention.ABSENCE_NANOS;
+            run.raft.oweAnnouncement(false);
+        }), site.loop());
     }
 
     private void store(Bar bar, boolean holds) {

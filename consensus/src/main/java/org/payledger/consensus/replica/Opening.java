@@ -89,7 +89,7 @@ record Opening(Site site, long nonce, int generation, long nowMicros, long start
             Bar.ADOPTED.set(directory, true);
             LOG.warn("Group {} goes on from a copy of its log, which ends with entry {}", site.group(), mark.index());
             directory.origin().write(new Origin(site.self(), nonce | 1));
-            directory.link(checkpoint, Manifest.of(LogReader.positionOf(mark), Membership.decode(mark.members())),
+            directory.link(checkpoint, Manifest.ofCopy(LogReader.positionOf(mark), Membership.decode(mark.members())),
                     nonce);
         } else if (plan instanceof Plan.SetAside(Lineage lineage, boolean withLoss)) {
             setAside(withLoss);
@@ -119,7 +119,7 @@ record Opening(Site site, long nonce, int generation, long nowMicros, long start
             machine.restore(null);
             directory.origin().write(new Origin(origin.orElse(site.self()), nonce | 1));
             directory.replaceCheckpoints(state,
-                    Manifest.of(LogReader.positionOf(mark), Membership.decode(mark.members())), nonce);
+                    Manifest.ofCopy(LogReader.positionOf(mark), Membership.decode(mark.members())), nonce);
         }
         ReplicaFiles files = ReplicaFiles.openPastDamage(site, plan instanceof Plan.Retry);
         try {

@@ -5,19 +5,25 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.AppliedLog;
 import org.payledger.consensus.AppliedLog.Relation;
+import org.payledger.consensus.Arbiter.History;
 import org.payledger.consensus.LogMark;
+import org.payledger.ledger.gateway.calls.Futures;
 import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.runtime.Loop;
 import org.payledger.server.api.Times;
+import org.payledger.server.archive.Answer;
 import org.payledger.server.archive.ArchiveSettings;
 import org.payledger.server.archive.ClusterArchive;
 import org.payledger.server.archive.Extent;
@@ -33,8 +39,14 @@ import org.payledger.server.shipping.ArchiveTerms.Preference;
 /**
  * Compares a replica that is to be forced with the cluster's present archive. Whatever keeps it from being sure is a failure.
  * Any loop may call it.
+ *
+ * @param seenEnds the furthest that it has read of each log, which damage may since have cut short
  */
-record ArchiveCheck(Loop loop, Maps maps, Volumes volumes, Silence silence) {
+record ArchiveCheck(Loop loop, Maps maps, Volumes volumes, Silence silence, Map<ShardArchive, LastState> seenEnds) {
+    ArchiveCheck(Loop loop, Maps maps, Volumes volumes, Silence silence) {
+        this(loop, maps, volumes, silence, new ConcurrentHashMap<>());
+    }
+
     /** What a replica has to do about a state in the archive. */
     enum Need {
         NOTHING, FETCH, OPERATORS_CHOICE
@@ -87,6 +99,12 @@ record ArchiveCheck(Loop loop, Maps maps, Volumes volumes, Silence silence) {
             result = result.exceptionallyComposeAsync(_ -> loop.after(PAUSE_NANOS).thenCompose(_ -> attempt.get()),
                     loop);
         return result;
+    }
+
+    /** Completes on the loop, and is empty if the step fails or takes longer. */
+    <T> CompletableFuture<Optional<T>> within(long nanos, CompletableFuture<T> step) {
+        return Chore.DONE.thenComposeAsync(_ -> step.thenApply(Optional::of).exceptionally(_ -> Optional.empty())
+                .applyToEither(loop.after(nanos).thenApply(_ -> Optional.empty()), first -> first), loop);
     }
 
     ClusterArchive at(String location) {
@@ -148,27 +166,62 @@ record ArchiveCheck(Loop loop, Maps maps, Volumes volumes, Silence silence) {
             if (end.isEmpty()
                     && !(extents.stream().allMatch(extent -> extent.damage() == null) && maps.current().isNew(shard)))
                 throw fault(archive, "has no log of the shard that can be read");
+            end.ifPresent(state -> seenEnds.merge(archive.shard(shard), state,
+                    (seen, now) -> seen.goesOnFrom(now) ? seen : now));
             return end;
         });
     }
 
-    /** Whether the replica is in a state's lineage and is known not to hold it, even if its log no longer reaches back that far. */
-    CompletableFuture<Boolean> lacks(ShardHost host, LastState state) {
+    /** Whether the replica holds a state, even if its log no longer reaches back that far. It lacks nothing of another lineage. */
+    CompletableFuture<Answer> holds(ShardHost host, LastState state) {
         AppliedLog log = host.replica().appliedLog();
-        LogMark end = state.end();
-        return log.lacks(end.history(), end.index(), end.hash())
-                .thenCompose(lacks -> log.termStartOfDropped(end.history(), end.index())
-                        .thenComposeAsync(start -> lacks || start.isEmpty()
-                                ? completedFuture(lacks)
-                                : differsInItsTerm(log, state, start.get()), loop));
+        return heldInLog(log, state.end()).thenCompose(ifUnknown(() -> heldInItsTerm(log, state)))
+                .thenCompose(ifUnknown(() -> heldLater(log, state)))
+                .thenApplyAsync(held -> held == Answer.UNKNOWN && isFromAnEarlierUse(state) ? Answer.YES : held, loop);
     }
 
-    /** @param known the first entry of the term that the replica knows of, which may not be the term's first */
-    private CompletableFuture<Boolean> differsInItsTerm(AppliedLog log, LastState state, LogMark known) {
-        return log.termStartOf(state.end().history(), state.end().index())
-                .thenComposeAsync(start -> start.filter(state::beganOtherThan).isPresent()
-                        ? completedFuture(true)
-                        : loop.offload(Loop.Workers.URGENT, () -> state.differsFrom(known)), loop);
+    /** The same for the furthest that an archive has of the replica's lineage. */
+    CompletableFuture<Answer> holdsEndIn(ShardArchive archive, ShardHost host) {
+        return endIn(archive, host.replica().appliedLog().history())
+                .thenCompose(end -> end.map(state -> holds(host, state)).orElse(completedFuture(Answer.YES)));
+    }
+
+    CompletableFuture<Optional<LastState>> endIn(ShardArchive archive, History history) {
+        return loop.offload(Loop.Workers.URGENT, () -> LastState.furthestOf(history, LastState.ofEachStretch(archive)));
+    }
+
+    private static Function<Answer, CompletableFuture<Answer>> ifUnknown(Supplier<CompletableFuture<Answer>> next) {
+        return answer -> answer == Answer.UNKNOWN ? next.get() : completedFuture(answer);
+    }
+
+    private static CompletableFuture<Answer> heldInLog(AppliedLog log, LogMark mark) {
+        return log.lacks(mark.history(), mark.index(), mark.hash()).thenCompose(lacks -> lacks
+                ? completedFuture(Answer.NO)
+                : log.hasDropped(mark.history(), mark.index())
+                        .thenApply(isDropped -> isDropped ? Answer.UNKNOWN : Answer.YES));
+    }
+
+    /** A replica that was rebuilt from the archive has never had the log before that state, which may lie beyond the present end. */
+    private CompletableFuture<Answer> heldLater(AppliedLog log, LastState state) {
+        List<LogMark> seen = seenEnds.values().stream().filter(end -> end.goesOnFrom(state)).map(LastState::end).toList();
+        return loop.offload(Loop.Workers.URGENT,
+                () -> Stream.concat(seen.stream(), state.checkpointsBeyond().stream()).toList())
+                .thenCompose(marks -> Futures.all(marks, mark -> heldInLog(log, mark)))
+                .thenApply(held -> held.contains(Answer.YES) ? Answer.YES : Answer.UNKNOWN);
+    }
+
+    private CompletableFuture<Answer> heldInItsTerm(AppliedLog log, LastState state) {
+        LogMark end = state.end();
+        return log.termStartOfDropped(end.history(), end.index()).thenCompose(known -> known.isEmpty()
+                ? completedFuture(Answer.UNKNOWN)
+                : log.termStartOf(end.history(), end.index()).thenComposeAsync(start -> loop
+                        .offload(Loop.Workers.URGENT, () -> state.isInLogWith(known.get(), start.isPresent())), loop));
+    }
+
+    /** The cluster has gone on from there under another archive, and has come back. That one held it to the rest of its history. */
+    private boolean isFromAnEarlierUse(LastState state) {
+        ArchiveSettings settings = maps.current().archive();
+        return settings != null && settings.sinceMicros() != null && state.timeMicros() < settings.sinceMicros();
     }
 
     /** Whether the replica may be forced as it is. */
@@ -202,7 +255,8 @@ record ArchiveCheck(Loop loop, Maps maps, Volumes volumes, Silence silence) {
                         + " and the archive was moved lately, give it with `--archive FORMER`. After that, "
                         + DO_WITHOUT;
             case OPERATORS_CHOICE ->
-                ", but in another history than the replica's. Give the command for this shard alone, and add"
+                ", but in another history than the replica's, or one that cannot be compared with it. Give the command"
+                        + " for this shard alone, and add"
                         + " `--prefer replica` if this node's copy served last. Otherwise add `--prefer archive`, and if that is refused, stop the node and move"
                         + " only this shard's data/consensus/group-N and data/stores/shard-N aside";
         });
@@ -219,7 +273,7 @@ record ArchiveCheck(Loop loop, Maps maps, Volumes volumes, Silence silence) {
         Need choice = terms.preference() == Preference.REPLICA ? Need.NOTHING : Need.OPERATORS_CHOICE;
         CompletableFuture<Relation> compared = log.relationTo(state.end())
                 .thenCompose(relation -> (switch (relation) {
-                    case HOLDS -> lacks(host, state);
+                    case HOLDS -> holds(host, state).thenApply(held -> held != Answer.YES);
                     case LACKS -> hasLeft(host, state, terms);
                     default -> completedFuture(false);
                 }).thenApply(differs -> differs ? Relation.DIFFERS : relation));
@@ -260,7 +314,7 @@ record ArchiveCheck(Loop loop, Maps maps, Volumes volumes, Silence silence) {
     private CompletableFuture<Optional<Boolean>> earlierAgree(ShardHost host, LogMark own) {
         ArchiveSettings settings = maps.current().archive();
         if (settings == null) return completedFuture(Optional.empty());
-        return loop.offload(Loop.Workers.URGENT, () -> {
+        return within(EARLIER_NANOS, loop.offload(Loop.Workers.URGENT, () -> {
             for (String location : Stream.of(settings.location(), settings.former()).filter(Objects::nonNull)
                     .toList()) {
                 ShardArchive shard = at(location).shard(host.number());
@@ -268,8 +322,7 @@ record ArchiveCheck(Loop loop, Maps maps, Volumes volumes, Silence silence) {
                 if (agrees.isPresent()) return agrees;
             }
             return Optional.<Boolean>empty();
-        }).exceptionally(_ -> Optional.empty())
-                .applyToEither(loop.after(EARLIER_NANOS).thenApply(_ -> Optional.empty()), agrees -> agrees);
+        })).thenApply(answer -> answer.flatMap(agrees -> agrees));
     }
 
     private static IOException fault(ClusterArchive archive, String what) {

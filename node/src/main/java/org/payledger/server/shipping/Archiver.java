@@ -67,6 +67,7 @@ public final class Archiver implements AutoCloseable {
     private final ArchiveCheck check;
     private final Copies copies;
     private final StateRepairs repairs;
+    private final ArchiveUses uses;
     private final Peers peers;
     private final Arbitration arbitration;
     private final Map<Integer, Shipper> shippers = new TreeMap<>();
@@ -110,7 +111,8 @@ public final class Archiver implements AutoCloseable {
         check = new ArchiveCheck(loop, maps, volumes, new Silence(loop, archiving.chunkEvery()));
         copies = new Copies(loop, directory, maps, hosts, check);
         repairs = new StateRepairs(loop, directory.repairs(), maps, hosts, check);
-        peers = new Peers(loop, maps, hosts, network, volumes);
+        uses = new ArchiveUses(directory);
+        peers = new Peers(loop, maps, hosts, network, volumes, uses);
         arbitration = new Arbitration(check, hosts, peers, new Waiver(directory), archiving.chunkEvery());
         evictions = new Evictions(loop, maps, register, hosts, network, calls, volumes, archiving,
                 directory.data().resolve("volume.draft"));
@@ -273,7 +275,7 @@ public final class Archiver implements AutoCloseable {
         if (old == null) {
             archivist.clearUp();
             if (settings != null && settings.former() != null)
-                Farewell.again(loop, maps, check.at(settings.former()), settings.former()).leave();
+                Farewell.again(check, hosts, check.at(settings.former()), settings.former()).leave();
         } else if (settings != null && old.settings.isKeptBy(settings)) {
             // Until the map had an identity, a leader may have shipped to an archive of its own.
             if (!Objects.equals(old.settings.identity(), settings.identity())) shipped.clear();
@@ -281,7 +283,7 @@ public final class Archiver implements AutoCloseable {
             return old;
         } else {
             release(old);
-            new Farewell(loop, maps, old.settings, check.at(old.settings.location()),
+            new Farewell(check, hosts, old.settings, check.at(old.settings.location()),
                     new ClusterArchive.Move(map.version(), settings)).leave();
         }
         Destination next = settings == null ? null : open(settings);
@@ -301,7 +303,7 @@ public final class Archiver implements AutoCloseable {
     private Destination open(ArchiveSettings settings) {
         Location location = settings.from(directory.root());
         return new Destination(settings, location, new MeteredStore(archiving.stores().apply(location), registry), maps,
-                loop, clocks);
+                loop, clocks, uses);
     }
 
     private void release(Destination old) {
@@ -334,7 +336,15 @@ public final class Archiver implements AutoCloseable {
         ShardHost host = hosts.get(notice.shard());
         if (current == null || host == null || !current.settings.location().equals(notice.location()))
             return Notice.Answer.UNABLE;
-        shipped.put(notice.shard(), notice.shipped());
+        Long before = shipped.put(notice.shard(), notice.shipped());
+        if (current.settings.identity() == null && notice.shipped() > 0 && (before == null || before == 0)) {
+            loop.offload(Loop.Workers.URGENT, () -> {
+                uses.noteUpload(notice.shard());
+                return true;
+            }).whenComplete((_, failure) -> {
+                if (failure != null) shipped.remove(notice.shard());
+            });
+        }
         return notice.wanted() == null ? Notice.Answer.UNABLE : archivist.answer(host, current, notice.wanted());
     }
 

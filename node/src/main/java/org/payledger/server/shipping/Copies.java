@@ -119,7 +119,9 @@ final class Copies {
                         .thenCompose(_ -> takeFrom(present.archive(), host, terms, fetch))
                         .thenCompose(_ -> check.judge(host, present, terms))
                 : completedFuture(new ArchiveCheck.Finding(ArchiveCheck.Need.FETCH, Silence.refusal(host.number()))))
-                .thenApply(finding -> {
+                .thenCombine(FormerArchives.before(present.archive(), check), (finding, formers) -> {
+                    formers.unreached()
+                            .forEach(former -> news.add(FormerArchives.warning(host.number(), former) + "."));
                     news.add(finding.sentence() + ".");
                     return switch (finding.need()) {
                         case NOTHING -> Stage.DONE;

@@ -29,6 +29,7 @@ final class Destination {
     private final Maps maps;
     private final Loop loop;
     private final Gossip clocks;
+    private final ArchiveUses uses;
     /** A map of an earlier version has no identity even for an archive that has long been in use. */
     private final boolean mayBegin;
     private volatile ClusterArchive.@Nullable Origin origin;
@@ -37,7 +38,9 @@ final class Destination {
     private volatile @Nullable ArchiveSettings noted;
     private volatile boolean isFit;
 
-    Destination(ArchiveSettings settings, Location location, ObjectStore store, Maps maps, Loop loop, Gossip clocks) {
+    Destination(ArchiveSettings settings, Location location, ObjectStore store, Maps maps, Loop loop, Gossip clocks,
+            ArchiveUses uses) {
+        this.uses = uses;
         this.clocks = clocks;
         this.settings = settings;
         this.location = location;
@@ -126,7 +129,10 @@ final class Destination {
                     + ". Mount the right one. If that is lost, run `payledger cluster skip-archive` on a node that waits"
                     + " for it, if any does, and then begin again with `payledger cluster archive " + location + "`");
         }
-        if (!Objects.equals(stamped, found.identity())) archive.stamp(found.identity());
+        if (!Objects.equals(stamped, found.identity())) {
+            if (own == null) uses.noteArchive(found.identity());
+            archive.stamp(found.identity());
+        }
         stamped = found.identity();
         origin = found;
         return found.identity();

@@ -18,10 +18,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Codec;
 import org.payledger.codec.Fixed;
+import org.payledger.codec.Since;
 import org.payledger.codec.Tag;
 import org.payledger.consensus.Arbiter.History;
 import org.payledger.consensus.LogEntry;
 import org.payledger.consensus.LogMark;
+import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.calls.Futures;
 import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.net.Lane;
@@ -61,8 +63,11 @@ final class Peers {
 
     record Wanted(boolean isSo) {}
 
-    /** @param identity null if the node finds no archive there */
-    record Seen(@Nullable Long identity) {}
+    /**
+     * @param identity null if the node finds no archive there
+     * @param uses see {@link ArchiveUses}. Null while an earlier release may have used an archive without noting it
+     */
+    record Seen(@Nullable Long identity, @Since(9) @Nullable List<String> uses) {}
 
     /** @param entries null if the replica's log no longer reaches back that far */
     record Kept(@Nullable List<LogEntry> entries) {}
@@ -80,12 +85,14 @@ final class Peers {
     private final Hosts hosts;
     private final Network network;
     private final Volumes volumes;
+    private final ArchiveUses uses;
     /** For each shard, when each former replica last offered log that was wanted. */
     private final Map<Integer, Map<Integer, Long>> offers = new HashMap<>();
     private Predicate<Offer> wants = _ -> false;
     private Runnable waived = () -> {};
 
-    Peers(Loop loop, Maps maps, Hosts hosts, Network network, Volumes volumes) {
+    Peers(Loop loop, Maps maps, Hosts hosts, Network network, Volumes volumes, ArchiveUses uses) {
+        this.uses = uses;
         this.loop = loop;
         this.maps = maps;
         this.hosts = hosts;
@@ -101,13 +108,18 @@ final class Peers {
 
     /** Sorts nodes by whether they find this archive at a location. One that cannot say is left out. */
     CompletableFuture<Map<Boolean, List<Integer>>> whoSees(List<Integer> nodes, String location, long identity) {
+        return look(nodes, location).thenApply(seen -> seen.entrySet().stream()
+                .collect(Collectors.partitioningBy(node -> Objects.equals(node.getValue().identity, identity),
+                        Collectors.mapping(Map.Entry::getKey, Collectors.toList()))));
+    }
+
+    /** What each node finds at a location. One that cannot say is left out. */
+    CompletableFuture<Map<Integer, Seen>> look(List<Integer> nodes, String location) {
         return Futures.all(nodes, node -> ask(node, Lane.CONTROL, new Look(location), LOOK_MILLIS)
-                .thenApply(reply -> Optional
-                        .of(Map.entry(node, Objects.equals(Codec.of(Seen.class).decode(reply).identity, identity))))
+                .thenApply(reply -> Optional.of(Map.entry(node, Codec.of(Seen.class).decode(reply))))
                 .exceptionally(_ -> Optional.empty()))
                 .thenApply(all -> all.stream().flatMap(Optional::stream).collect(
-                        Collectors.partitioningBy(Map.Entry::getValue,
-                                Collectors.mapping(Map.Entry::getKey, Collectors.toList()))));
+                        Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, (one, _) -> one, TreeMap::new)));
     }
 
     /** Reads entries from another replica's log, or a former one's. The result is empty if each has said that it has dropped them. */
@@ -179,7 +191,8 @@ final class Peers {
     private CompletableFuture<byte[]> answer(Question question) {
         return switch (question) {
             case Look look -> loop.offload(Loop.Workers.URGENT,
-                    () -> Codec.of(Seen.class).encode(new Seen(identityAt(look.location))));
+                    () -> Codec.of(Seen.class).encode(new Seen(identityAt(look.location),
+                            maps.current().clusterVersion() >= Gateway.VERSION_9 ? uses.all() : null)));
             case Suspend suspend -> {
                 ShardHost host = hosts.get(suspend.shard);
                 if (host != null) host.replica().appliedLog().suspend(suspend.history);

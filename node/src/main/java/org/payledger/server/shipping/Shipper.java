@@ -78,6 +78,8 @@ final class Shipper {
     private long freshNanos;
     private @Nullable Long lackingSince;
     private long lackedAfter = -1;
+    /** Of the last entry that it has uploaded itself. */
+    private long uploadedHash;
     private @Nullable String failure;
     private @Nullable Coverage coverage;
 
@@ -265,7 +267,7 @@ final class Shipper {
 
     private CompletableFuture<?> mayFollow(Tail end) {
         return end.last > 0 && end.last < end.stretch.firstIndex()
-                ? arbitration.compareBeforeGap(host, end.stretch.history(), archive)
+                ? arbitration.compareBeforeGap(host, end.stretch.history(), archive, uploadedHash)
                 : Chore.DONE;
     }
 
@@ -317,6 +319,7 @@ final class Shipper {
                 return false;
             }
             revoked.addAll(latest.revoked().get());
+            uploadedHash = entries.getLast().hash();
             boolean reachedMark = end != null && head.last() == end.log().index()
                     && head.lastHash() == end.log().hash();
             advance(from.stretch, head, written.emptyCheckpoint, reachedMark ? end : null);

@@ -14,12 +14,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.payledger.client.model.NewTransfer;
+import org.payledger.server.api.Times;
 import org.payledger.storage.files.Disk;
 import org.payledger.tools.cluster.LocalCluster;
 import org.payledger.tools.cluster.TestCluster;
@@ -197,6 +199,8 @@ class DamagedSourceTest {
         assertThat(refusedEnd("--accept-loss-after=" + end.plusNanos(1000))).isEqualTo(end);
         assertThat(ledgers.restoreAsGiven("new", "--from", archive, "--accept-loss-after", end).err())
                 .contains("needs --take-over");
+        assertThat(ledgers.restoreAsGiven("copy", "--copy", "--from", archive).out())
+                .contains("as of " + Times.format(ChronoUnit.MICROS.between(Instant.EPOCH, end)), "ends early");
         TestCluster.Run done = ledgers.restoreAsGiven("new", "--take-over", "--from", archive, "--accept-loss-after",
                 end);
         assertThat(done.status()).as("%s", done).isZero();

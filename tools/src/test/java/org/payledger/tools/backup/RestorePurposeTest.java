@@ -170,6 +170,42 @@ class RestorePurposeTest {
     }
 
     @Test
+    void anArchiveWhoseOriginIsDamagedIsNamedAndFencedOnTheOperatorsWord() throws Exception {
+        Path old;
+        Path backup;
+        try (TestCluster first = ledgers.startNew("old")) {
+            archived(first, "ann");
+            backup = SmallLedgers.backupOf(first, backups);
+            old = ledgers.folderOf(first);
+        }
+        SmallLedgers.flipLastBit(old.resolve("origin"));
+        TestCluster.Run copy = ledgers.restore("copy", "--from", backup);
+        String time = copy.out().replaceFirst("(?s).*?as of (\\S+)\\..*", "$1");
+
+        TestCluster.Run done = ledgers.restore("new", "--take-over", "--old-cluster-is-gone", "--from", backup,
+                "--as-of", time);
+
+        assertThat(done.status()).as("%s", done).isZero();
+        assertThat(fences()).singleElement().matches(fence -> fence.startsWith(old));
+        assertThat(done.err()).contains("origin is damaged");
+    }
+
+    @Test
+    void aTakeoverThatWasKilledBeforeItsFenceCanBeRepeated() throws Exception {
+        stoppedCluster();
+        ClusterArchive ledger = ClusterArchive.in(new DirectoryStore(archive)).getFirst();
+        new ClusterArchive(ledger.store(), "killed").begin(ledger.origin());
+
+        TestCluster.Run copy = ledgers.restore("copy", "--from", archive);
+        assertThat(copy.status()).as("%s", copy).isZero();
+        TestCluster.Run again = ledgers.restore("new", "--take-over", "--from", archive, "--archive", archive,
+                "--as-of", copy.out().replaceFirst("(?s).*?as of (\\S+)\\..*", "$1"));
+
+        assertThat(again.status()).as("%s", again).isZero();
+        assertThat(ArchiveFences.in(ledger).successor()).isPresent();
+    }
+
+    @Test
     void aTakeoverThatWritesNoClusterWithdrawsItsFence() throws Exception {
         stoppedCluster();
         Files.writeString(ledgers.root().resolve("new"), "in the way");

@@ -13,6 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.consensus.LogEntry;
 import org.payledger.server.archive.Chunk;
 import org.payledger.server.archive.ClusterArchive;
+import org.payledger.server.archive.LastState;
 import org.payledger.server.archive.ShardArchive;
 import org.payledger.server.shipping.ArchiveTerms;
 import org.payledger.server.shipping.CopyRequest;
@@ -40,6 +41,56 @@ final class RolledBackDisksTest extends ArchivedShard {
         })).as("the leaders").isEmpty();
     }
 
+    /** A chunk from before version 8 does not say how its term began, so nothing is left to compare. */
+    @Test
+    void aLeaderStopsIfNothingShowsThatTheArchivesEndIsItsOwnAndTheOperatorChooses() throws IOException {
+        try (var small = new ArchiveScript(Plan.calm().withCheckpointsEvery(1 << 14))) {
+            outlastTheLog(small, _ -> {
+                ShardArchive shard = new ClusterArchive(small.store, small.cluster.map().cluster()).shard(0);
+                long term = LastState.ofEachStretch(shard).getLast().endWithTerm().orElseThrow().term();
+                List<String> earlier = small.store.namesWith("/log/");
+                forgeAnEntry(small, term);
+                earlier.forEach(small.store.objects::remove);
+            });
+
+            assertThat(small.cluster.leadersOf(0)).as("the leaders").isEmpty();
+            assertThat(small.cluster.toString()).contains("cannot be compared", "--prefer replica");
+            small.script.kill(1, 2);
+            assertThat(small.ask(0, 0).stage()).isEqualTo(CopyRequest.Stage.UNDECIDED);
+            small.script.prefer(ArchiveTerms.Preference.REPLICA);
+            small.script.forceWithMap(0, 0);
+            assertThat(small.balanceAfterADeposit()).isEqualTo(2002);
+        }
+    }
+
+    @Test
+    void aLeaderThatUploadedSuchAnEndItselfServesOn() throws IOException {
+        try (var small = new ArchiveScript(Plan.calm().withCheckpointsEvery(1 << 14), 7)) {
+            small.depositAndShip();
+            outlastTheLog(small, _ -> loseAllButTheLastChunk(small.store));
+
+            assertThat(small.cluster.leadersOf(0)).hasSize(1);
+        }
+    }
+
+    /** That is what a copy of the nodes' disks does, whose note would lead the ledger's own nodes to the copy's archive. */
+    @Test
+    void disksThatLackAnArchivesEndLeaveNoNoteThatItWasGivenUp() throws IOException {
+        var moved = new SimulatedStore(() -> 0);
+        archive.bucket.apart.put(MOVED, _ -> moved);
+        serveFromOldDisks(() -> {});
+        archive.setArchive(0, MOVED);
+        script.runFor(3);
+
+        archive.bucket.failing.clear();
+        script.runFor(30);
+        script.kill(0, 1, 2);
+        script.start(0, 1, 2);
+        script.runFor(30);
+
+        assertThat(stored.moves()).isEmpty();
+    }
+
     @Test
     void aShardWithOneHistoryServesOnThoughThatChunkIsGone() throws IOException {
         assertThat(leadersAfterALongOutage(small -> loseAllButTheLastChunk(small.store))).hasSize(1);
@@ -56,18 +107,21 @@ final class RolledBackDisksTest extends ArchivedShard {
 
     private static List<Integer> leadersAfterALongOutage(Change change) throws IOException {
         try (var small = new ArchiveScript(Plan.calm().withCheckpointsEvery(1 << 14))) {
-            small.depositAndShip();
-            small.cluster.ids().forEach(id -> small.bucket.failing.put(id, 1.0));
-            change.to(small);
-            for (int left = 2000; left > 0; left--)
-                small.deposit();
-            small.takeCheckpoints();
-
-            small.bucket.failing.clear();
-            small.script.runFor(40);
-
+            outlastTheLog(small, change);
             return small.cluster.leadersOf(0);
         }
+    }
+
+    private static void outlastTheLog(ArchiveScript small, Change change) throws IOException {
+        small.depositAndShip();
+        small.cluster.ids().forEach(id -> small.bucket.failing.put(id, 1.0));
+        change.to(small);
+        for (int left = 2000; left > 0; left--)
+            small.deposit();
+        small.takeCheckpoints();
+
+        small.bucket.failing.clear();
+        small.script.runFor(40);
     }
 
     /** With an election in both histories, their terms can be the same. */
@@ -232,9 +286,13 @@ final class RolledBackDisksTest extends ArchivedShard {
     }
 
     private static void forgeAnEntry(ArchiveScript of) throws IOException {
+        forgeAnEntry(of, 9);
+    }
+
+    private static void forgeAnEntry(ArchiveScript of, long term) throws IOException {
         ShardArchive shard = new ClusterArchive(of.store, of.cluster.map().cluster()).shard(0);
         Chunk.Head end = shard.ends().getLast();
-        shard.append(shard.survey().getLast().stretch(), end.last() + 1, List.of(new LogEntry(9, 9, 0, new byte[0])),
+        shard.append(shard.survey().getLast().stretch(), end.last() + 1, List.of(new LogEntry(term, 9, 0, new byte[0])),
                 end.end());
     }
 

@@ -11,11 +11,14 @@ import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.cluster.Maps;
+import org.payledger.server.config.NodeDirectory;
 import org.payledger.server.objects.ObjectStore;
 import org.payledger.server.shipping.ArchiveTerms;
 import org.payledger.simulator.Simulation;
-import org.payledger.testkit.KnownIssue;
 import org.payledger.tools.chaos.history.Operation.Transfer;
 
 /** As {@link PartedFencesTest}, but the nodes are lost before the cluster map has recorded the archive's identity. */
@@ -72,10 +75,40 @@ final class UnrecordedArchiveTest {
     }
 
     @Test
-    @KnownIssue(symptom = "a second payment of the same money.*but was true")
     void lostNodesThatReturnToOneEmptyStoreDoNotPayBesideTheSurvivor() throws IOException {
         var shared = new SimulatedStore(() -> 0);
         assertNoSecondPaymentWith(_ -> shared);
+    }
+
+    @Test
+    void norDoTheyIfTheOnlyNodeThatReachedTheArchiveHasForgottenThat() throws IOException {
+        try (var archive = new ArchiveScript(Plan.calm())) {
+            int uploader = payOnASurvivor(archive);
+            archive.cluster.invariants.excuseLoss(uploader);
+            archive.cluster.erase(uploader);
+            var shared = new SimulatedStore(() -> 0);
+
+            assertNoSecondPaymentWith(archive, _ -> shared);
+        }
+    }
+
+    /** Such a map has no identity for its archive, and cannot know that a forced quorum has since made a fence. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nodesThatWereLostAtVersion6DoNotPayBesideTheSurvivor(boolean isMountPointEmpty) throws IOException {
+        try (var archive = new ArchiveScript(Plan.calm())) {
+            payOnASurvivor(archive);
+            for (int id : List.of(0, 1, 3)) {
+                NodeDirectory directory = archive.cluster.directoryOf(new Holder(id, 0));
+                Maps.save(directory, Maps.load(directory).current().atClusterVersion(6));
+            }
+            ObjectStore down = archive.store.failing(() -> SimulatedStore.Luck.REFUSED, Runnable::run);
+            archive.bucket.apart.put(Bucket.SETTINGS.location(),
+                    id -> id == 2 ? archive.store : isMountPointEmpty ? new SimulatedStore(() -> 0) : down);
+            archive.cluster.isolate(2);
+
+            assertNoSecondPayment(archive, "skip-archive");
+        }
     }
 
     @Test
@@ -109,38 +142,50 @@ final class UnrecordedArchiveTest {
         }
     }
 
-    /** The lost nodes come back twice, since by then they have begun an archive in the store that they found. */
     private static void assertNoSecondPaymentWith(IntFunction<ObjectStore> emptyStore) throws IOException {
         try (var archive = new ArchiveScript(Plan.calm())) {
-            Script script = archive.script;
             payOnASurvivor(archive);
-            Map<Integer, ObjectStore> found = new TreeMap<>(Map.of(2, archive.store));
-            archive.bucket.apart.put(Bucket.SETTINGS.location(), id -> found.computeIfAbsent(id, emptyStore::apply));
-
-            archive.cluster.isolate(2);
-            for (int round = 0; round < 2; round++) {
-                script.start(0, 1, 3);
-                script.runFor(30);
-                var there = script.callers.once(0, withdrawal("there"));
-                script.runFor(30);
-
-                assertThat(there.join().succeeded()).as("a second payment of the same money").isFalse();
-                assertThat(archive.cluster.leadersOf(0)).containsExactly(2);
-                assertThat(List.of(0, 1, 3)).anyMatch(id -> script.problem(id, 0).contains("Mount the same"));
-                script.kill(0, 1, 3);
-            }
+            assertNoSecondPaymentWith(archive, emptyStore);
         }
     }
 
-    /** Loses the nodes 0, 1 and 3, and pays out the whole balance on node 2, which is forced from the archive. */
-    private static void payOnASurvivor(ArchiveScript archive) throws IOException {
+    private static void assertNoSecondPaymentWith(ArchiveScript archive, IntFunction<ObjectStore> emptyStore) {
+        Map<Integer, ObjectStore> found = new TreeMap<>(Map.of(2, archive.store));
+        archive.bucket.apart.put(Bucket.SETTINGS.location(), id -> found.computeIfAbsent(id, emptyStore::apply));
+        archive.cluster.isolate(2);
+        assertNoSecondPayment(archive, "Mount the same");
+    }
+
+    /** The lost nodes come back twice, since by then they have begun an archive in the store that they found. */
+    private static void assertNoSecondPayment(ArchiveScript archive, String advice) {
+        Script script = archive.script;
+        for (int round = 0; round < 2; round++) {
+            script.start(0, 1, 3);
+            script.runFor(30);
+            var there = script.callers.once(0, withdrawal("there"));
+            script.runFor(30);
+
+            assertThat(there.join().succeeded()).as("a second payment of the same money").isFalse();
+            assertThat(archive.cluster.leadersOf(0)).containsExactly(2);
+            assertThat(List.of(0, 1, 3)).anyMatch(id -> script.problem(id, 0).contains(advice));
+            script.kill(0, 1, 3);
+        }
+    }
+
+    /**
+     * Loses the nodes 0, 1 and 3, and pays out the whole balance on node 2, which is forced from the archive.
+     *
+     * @return the only lost node that reached the archive
+     */
+    private static int payOnASurvivor(ArchiveScript archive) throws IOException {
         Script script = archive.script;
         Cluster cluster = archive.cluster;
         IntStream.range(0, 4).forEach(id -> archive.bucket.failing.put(id, 1.0));
         script.kill(2);
         script.add(0, 3, 2);
         script.awaitWell();
-        archive.bucket.failing.remove(cluster.leadersOf(0).getFirst());
+        int uploader = cluster.leadersOf(0).getFirst();
+        archive.bucket.failing.remove(uploader);
         archive.depositAndShip();
         assertThat(requireNonNull(cluster.map().archive()).identity()).isNull();
         script.kill(0, 1, 3);
@@ -150,6 +195,7 @@ final class UnrecordedArchiveTest {
         archive.ask(2, 0);
         script.forceWithMap(2, 0);
         assertThat(script.callers.await(withdrawal("here")).succeeded()).isTrue();
+        return uploader;
     }
 
     private static Transfer withdrawal(String key) {

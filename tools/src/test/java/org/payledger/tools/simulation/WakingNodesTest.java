@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.payledger.server.archive.TakeOver;
 import org.payledger.server.objects.Location;
@@ -49,6 +50,27 @@ final class WakingNodesTest extends ArchivedShard {
         });
 
         assertOneHistory();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 500", "true, 3000", "false, 500", "false, 3000"})
+    void nodesThatPayAndDieBeforeTheyUploadHaveATakeoverDeclined(boolean werePaused, int backMillis)
+            throws IOException {
+        if (werePaused) pauseTheLeaderLast();
+        else
+            cutAllOff();
+        after(backMillis, () -> {
+            if (werePaused) cluster.running().forEach(node -> node.process.resume());
+            else
+                heal();
+            payOnceAndDie();
+        });
+
+        boolean tookOver = takesOver();
+
+        assertThat(paid).as("payments that the archive lacks").isPositive();
+        assertThat(tookOver).as("the takeover succeeds").isFalse();
+        assertThat(takesOver()).as("it succeeds when it is repeated").isTrue();
     }
 
     @Test
@@ -143,6 +165,18 @@ final class WakingNodesTest extends ArchivedShard {
         for (int i = 0; i < 60; i++) {
             var deposit = new Transfer("late-" + i, "funding:USD", "ann", 1, "USD");
             after(100 * i, () -> script.callers.send(deposit, reply -> paid += reply.status() == 201 ? 1 : 0));
+        }
+    }
+
+    private void payOnceAndDie() {
+        for (int i = 0; i < 250; i++) {
+            var deposit = new Transfer("last-" + i, "funding:USD", "ann", 1, "USD");
+            after(20 * i, () -> {
+                if (paid > 0) return;
+                script.callers.once(0, deposit).thenAccept(reply -> {
+                    if (reply.status() == 201 && paid++ == 0) after(0, () -> script.kill(0, 1, 2));
+                });
+            });
         }
     }
 
