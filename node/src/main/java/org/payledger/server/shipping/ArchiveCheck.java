@@ -203,7 +203,8 @@ record ArchiveCheck(Loop loop, Maps maps, Volumes volumes, Silence silence, Map<
 
     /** A replica that was rebuilt from the archive has never had the log before that state, which may lie beyond the present end. */
     private CompletableFuture<Answer> heldLater(AppliedLog log, LastState state) {
-        List<LogMark> seen = seenEnds.values().stream().filter(end -> end.goesOnFrom(state)).map(LastState::end).toList();
+        List<LogMark> seen = seenEnds.values().stream().filter(end -> end.goesOnFrom(state)).map(LastState::end)
+                .toList();
         return loop.offload(Loop.Workers.URGENT,
                 () -> Stream.concat(seen.stream(), state.checkpointsBeyond().stream()).toList())
                 .thenCompose(marks -> Futures.all(marks, mark -> heldInLog(log, mark)))
