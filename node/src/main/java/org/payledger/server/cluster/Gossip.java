@@ -121,7 +121,7 @@ public final class Gossip {
                 .encode(new Pong(clock.ownMicros(), maps.current().version(), maps.statedVersion(),
                         fitToLead.get(), warmth.isWarm(), slowness.nanos(), sightings.own(), clock.jumpMicros(),
                         hindrance.get(), clock.tieBreak.memoryOf(network.self()), loop.nanoTime() / 1000,
-                        copies.get(), slowness.lately()));
+                        copies.get(), slowness.lately(), clock.synchronisedMicros()));
         network.serve(Service.CLUSTER, (from, request, responder) -> {
             switch (Codec.of(Question.class).decode(request)) {
                 case Question.Ping(long version) -> {
@@ -443,6 +443,7 @@ public final class Gossip {
 
     private void heard(int node, Contact contact, long announced, Pong pong, long askedNanos) {
         maps.heardOf(node, pong.clusterVersion());
+        clock.heardOfDaemon(node, pong.synchronisedMicros());
         if (pong.monotonicMicros() != null && neighbours.contains(node))
             clock.pace.heard(node, pong.monotonicMicros(), askedNanos / 1000, loop.nanoTime() / 1000);
         // This comes first, since a new leader writes as soon as it knows a majority's clocks.

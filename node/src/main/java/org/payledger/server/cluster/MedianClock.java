@@ -3,6 +3,7 @@ package org.payledger.server.cluster;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -42,6 +43,7 @@ public final class MedianClock {
 
     final TieBreak tieBreak;
     final MedianPace pace;
+    private final SynchronisedClocks synchronised = new SynchronisedClocks();
 
     private final int self;
     private final LongSupplier wallMicros;
@@ -55,7 +57,7 @@ public final class MedianClock {
         this.self = self;
         this.wallMicros = wallMicros;
         this.nanos = nanos;
-        pace = new MedianPace(self);
+        pace = new MedianPace(self, synchronised);
         tieBreak = new TieBreak(nanos);
         steady = new SteadyClock(wallMicros.getAsLong(), nanos.getAsLong() / 1000);
     }
@@ -67,6 +69,27 @@ public final class MedianClock {
         if (ahead - aheadMicros > LEAST_DOUBTED_MICROS) aheadSinceNanos = nanos.getAsLong();
         aheadMicros = ahead;
         return micros;
+    }
+
+    /**
+     * Takes the word of this machine's time daemon, which must come every second.
+     *
+     * @param errorMicros how far the clock may be from the true time, or null if no daemon has synchronised it
+     */
+    public void hearDaemon(@Nullable Long errorMicros) {
+        boolean isRight = errorMicros != null && errorMicros <= TieBreak.AGREEMENT_MICROS / 2 && jumpMicros() <= 0;
+        heardOfDaemon(self, isRight ? Objects.requireNonNullElse(synchronisedMicros(), 0L) : null);
+    }
+
+    /** For how long a time daemon has vouched for this node's clock, or null if none does. */
+    @Nullable
+    Long synchronisedMicros() {
+        return synchronised.lastedMicros(self, nanos.getAsLong() / 1000);
+    }
+
+    /** Takes a node's {@link #synchronisedMicros}. */
+    void heardOfDaemon(int node, @Nullable Long lastedMicros) {
+        synchronised.heard(node, lastedMicros, nanos.getAsLong() / 1000);
     }
 
     /** See {@link MedianPace}. */
@@ -115,11 +138,28 @@ public final class MedianClock {
      */
     public long doubtedMicros(List<Integer> nodes, long dateMicros) {
         long[] times = unlessOutvoted(nodes, known(nodes, ownMicros()));
-        int latest = Math.min(times.length - 1, nodes.size() / 2);
-        long tied = latest > (times.length - 1) / 2 ? times[latest] - dateMicros : 0;
+        int latest = latestMedianOf(times, nodes);
+        long tied = latest > (times.length - 1) / 2 && !isLatestOutvoted(nodes, times) ? times[latest] - dateMicros : 0;
         long jumped = jumpedBeyond(nodes, dateMicros);
         if (tied > Math.max(0, jumped) + LEAST_DOUBTED_MICROS) return -tied;
         return jumped > LEAST_DOUBTED_MICROS ? jumped : 0;
+    }
+
+    /** The place among the known clocks of what would be the upper median, if all the unknown ones were later. */
+    private static int latestMedianOf(long[] times, List<Integer> nodes) {
+        return Math.min(times.length - 1, nodes.size() / 2);
+    }
+
+    /** Whether three or more known clocks differ, and the unknown ones could still decide between them. */
+    private static boolean isSplit(long[] times, List<Integer> nodes) {
+        return times.length >= ENOUGH
+                && times[latestMedianOf(times, nodes)] - times[(times.length - 1) / 2] > TieBreak.AGREEMENT_MICROS;
+    }
+
+    private boolean isLatestOutvoted(List<Integer> nodes, long[] times) {
+        return isSplit(times, nodes) && tieBreak
+                .votesForLate(heardAmong(nodes), times[(times.length - 1) / 2], times[latestMedianOf(times, nodes)])
+                .equals(List.of(false));
     }
 
     /**
@@ -167,7 +207,7 @@ public final class MedianClock {
     void remember(List<Integer> nodes) {
         long own = ownMicros();
         long[] times = known(nodes, own);
-        if (times.length > 1 && (!isTie(times) || tieBreak.memoryOf(self) == null))
+        if (times.length > 1 && !isSplit(times, nodes) && (!isTie(times) || tieBreak.memoryOf(self) == null))
             decide(nodes, times, own).ifPresent(micros -> tieBreak.remember(self, micros));
         if (times.length > 1) {
             decide(nodes, times, own).ifPresent(agreed -> {
@@ -210,7 +250,9 @@ public final class MedianClock {
             List<Integer> heard = heardAmong(nodes);
             long earliestDate = heard.stream().map(readings::get)
                     .mapToLong(peer -> peer == null ? dateMicros() : peer.dateAt(now)).min().orElse(times[0]);
-            return tieBreak.between(heard, times[0], times[1], earliestDate);
+            Long vouched = synchronised.onlyAmong(heard, 0, now / 1000).map(node -> known(List.of(node), own))
+                    .filter(time -> time.length > 0).map(time -> time[0]).orElse(null);
+            return tieBreak.between(heard, times[0], times[1], earliestDate, vouched);
         }
         long median = times[(times.length - 1) / 2];
         return OptionalLong.of(Math.abs(own - median) <= TOLERANCE_MICROS ? own : median);

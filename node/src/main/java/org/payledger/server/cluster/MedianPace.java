@@ -1,5 +1,6 @@
 package org.payledger.server.cluster;
 
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -8,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What to add to this node's monotonic clock, so that it runs at the median pace of its neighbours'. A time daemon that slews
  * the date changes that clock's rate too, by as much as a tenth. Of two clocks, the one whose date was lately wrong
- * has no say, or else the slower sets the pace. It reads no clock
+ * has no say. Otherwise the only one that a time daemon has long vouched for sets the pace, or else the slower. It reads no clock
  * itself. Thread-safe.
  */
 final class MedianPace {
@@ -32,11 +33,13 @@ final class MedianPace {
     private long ownGainMicros;
     private volatile long correctionMicros;
     private final int self;
+    private final SynchronisedClocks synchronised;
     private int suspect = -1;
     private long suspectedMicros;
     private @Nullable Long returnedMicros;
 
-    MedianPace(int self) {
+    MedianPace(int self, SynchronisedClocks synchronised) {
+        this.synchronised = synchronised;
         this.self = self;
     }
 
@@ -70,6 +73,10 @@ final class MedianPace {
         boolean awaitsThird = votes.size() == 2 && returnedMicros != null
                 && heardMicros - returnedMicros < RETURN_MICROS;
         if (votes.size() == 2 && heardMicros - suspectedMicros < SUSPICION_MICROS) votes.remove(suspect);
+        if (votes.size() == 2) {
+            synchronised.onlyAmong(votes.keySet(), MEMORY_MICROS, heardMicros)
+                    .ifPresent(vouched -> votes.keySet().retainAll(List.of(vouched)));
+        }
         long[] gains = votes.values().stream().mapToLong(Long::longValue).sorted().toArray();
         long median = gains[(gains.length - 1) / 2];
         correctionMicros += median;

@@ -37,6 +37,7 @@ sealed interface Question {
      * @param rememberedMicros see {@link TieBreak}
      * @param monotonicMicros see {@link MedianPace}
      * @param copies the shards whose replicas on the node are copies that have yet to be compared
+     * @param synchronisedMicros see {@link MedianClock#synchronisedMicros}
      */
     record Pong(long clockMicros, long mapVersion, int clusterVersion, List<Integer> fitToLead, boolean warm,
             long slowness, @Since(value = 5, ignorable = true) @Nullable List<Sighting> sightings,
@@ -45,7 +46,8 @@ sealed interface Question {
             @Since(value = 7, ignorable = true) @Nullable Long rememberedMicros,
             @Since(value = 7, ignorable = true) @Nullable Long monotonicMicros,
             @Since(value = 8, ignorable = true) @Nullable List<Integer> copies,
-            @Since(value = 8, ignorable = true) Slowness.@Nullable Lately slownessLately) {}
+            @Since(value = 8, ignorable = true) Slowness.@Nullable Lately slownessLately,
+            @Since(value = 9, ignorable = true) @Nullable Long synchronisedMicros) {}
 
     record Reports(List<NodeReport> reports) {}
 

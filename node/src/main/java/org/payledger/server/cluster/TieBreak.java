@@ -48,8 +48,9 @@ public final class TieBreak {
      * One of two times, or empty if either may be far wrong.
      *
      * @param earliestDate the earlier of the two clocks as they are set, with any jump that is still in doubt
+     * @param vouched the only one of the two that a time daemon vouches for. Its source may be wrong, so it settles only a drift
      */
-    OptionalLong between(List<Integer> nodes, long early, long late, long earliestDate) {
+    OptionalLong between(List<Integer> nodes, long early, long late, long earliestDate, @Nullable Long vouched) {
         List<Boolean> forLate = votesForLate(nodes, early, late);
         if (forLate.size() == 1) return OptionalLong.of(forLate.getFirst() ? late : early);
         long reached = ledgerMicros.getAsLong() - AGREEMENT_MICROS;
@@ -57,7 +58,9 @@ public final class TieBreak {
         boolean earlyIsPast = early < reached && reached <= late && late - reached < reached - early;
         boolean earlyIsCorrected = Math.abs(late - earliestDate) <= AGREEMENT_MICROS;
         if (earlyIsPast || earlyIsCorrected) return OptionalLong.of(late);
-        return !forLate.isEmpty() && late - early <= DRIFT_MICROS ? OptionalLong.of(early) : OptionalLong.empty();
+        if (late - early > DRIFT_MICROS) return OptionalLong.empty();
+        if (vouched != null) return OptionalLong.of(vouched);
+        return forLate.isEmpty() ? OptionalLong.empty() : OptionalLong.of(early);
     }
 
     /** The distinct verdicts of these nodes' memories on whether the later of two clocks is right. */

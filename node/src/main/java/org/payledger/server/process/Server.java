@@ -151,6 +151,10 @@ public final class Server implements AutoCloseable {
         var clockCheck = new ClockCheck(node.background().gateway(), TimeDaemon::read,
                 shard -> hosts.all().stream().filter(host -> host.number() == shard).mapToLong(ShardHost::lagMicros)
                         .sum());
+        keep(new Chore(first, "ask the time daemon", Duration.ofSeconds(1), () -> {
+            node.clock().hearDaemon(TimeDaemon.read().map(TimeDaemon.Reading::errorMicros).orElse(null));
+            return Chore.DONE;
+        }));
         keep(new Chore(first, "check the clocks", Duration.ofSeconds(1),
                 () -> clockCheck.round(hosts.all().stream().filter(ShardHost::leads).map(ShardHost::number).toList())));
         keep(new Chore(first, "give way if the certificate has expired", Duration.ofSeconds(1), () -> {

@@ -19,6 +19,18 @@ class MedianClockTest {
     private final MedianClock clock = new MedianClock(0, () -> wallMicros, () -> nanos);
 
     @Test
+    void twoOfFiveClocksThatAreSetBackDoNotOutvoteTheOnlyOtherThatIsHeard() {
+        List<Integer> five = List.of(0, 1, 2, 3, 4);
+        long right = wallMicros;
+        List.of(1, 2).forEach(node -> clock.heard(node, right, 0, 0));
+        clock.remember(five);
+        wallMicros -= 75_000_000;
+        clock.heard(1, wallMicros, 0, 0);
+        clock.remember(five);
+        assertThat(clock.doubtedMicros(five, wallMicros)).isEqualTo(-75_000_000);
+    }
+
+    @Test
     void givesNoTimeUntilAMajorityIsKnown() {
         assertThat(clock.microsFor(MAP, 0, THREE, false)).isEmpty();
         clock.heard(2, NOW - 500, 0, 0);

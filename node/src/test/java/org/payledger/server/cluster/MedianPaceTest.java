@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 class MedianPaceTest {
     private static final long SECOND = 1_000_000;
 
-    private final MedianPace pace = new MedianPace(0);
+    private final MedianPace pace = new MedianPace(0, new SynchronisedClocks());
 
     MedianPaceTest() {
         hear(1, 0, 0);

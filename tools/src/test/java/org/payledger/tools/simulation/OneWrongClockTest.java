@@ -1,5 +1,6 @@
 package org.payledger.tools.simulation;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -8,6 +9,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.ledger.model.Operation;
+import org.payledger.testkit.KnownIssue;
 
 /** Clocks are put right one at a time, while the nodes run. */
 final class OneWrongClockTest extends LedgerTimeScript {
@@ -66,11 +69,68 @@ final class OneWrongClockTest extends LedgerTimeScript {
     @Test
     void besideADeadNodeAClockThatIsSlewedBackDuringAnOutageFreesAHoldLateByNoMoreThanThat() {
         Cluster cluster = withTwoClocksApartBy(Duration.ZERO);
-        long due = placeHoldAndSlewInAnOutage(cluster, -4) + Duration.ofMillis(1200).toNanos();
-        runUntil(cluster, due);
-        assertThat(held(cluster)).as("held at its expiry").isPositive();
-        runUntil(cluster, due + Duration.ofSeconds(4).toNanos());
+        long expiry = placeHoldAndSlewInAnOutage(cluster, -4);
+        runUntil(cluster, expiry - Duration.ofMillis(500).toNanos());
+        assertThat(held(cluster)).as("held before its expiry").isPositive();
+        runUntil(cluster, expiry + Duration.ofMillis(5200).toNanos());
         assertThat(held(cluster)).as("held 4 s later").isZero();
+    }
+
+    @Test
+    @KnownIssue(symptom = "held at its expiry")
+    void besideADeadNodeAndWithNoTimeDaemonItFreesTheHoldOnTime() {
+        Cluster cluster = withTwoClocksApartBy(Duration.ZERO);
+        runUntil(cluster, placeHoldAndSlewInAnOutage(cluster, -4) + Duration.ofMillis(1200).toNanos());
+        assertThat(held(cluster)).as("held at its expiry").isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-4, 4})
+    void besideADeadNodeTheClockThatATimeDaemonVouchesForTimesAHold(int seconds) {
+        Cluster cluster = withTwoClocksApartBy(Duration.ZERO);
+        runTimeDaemon(cluster, 0);
+        cluster.scheduler.runFor(Duration.ofSeconds(30));
+        assertHoldEndsAt(cluster, placeHoldAndSlewInAnOutage(cluster, seconds));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, -8", "0, 8", "1, -8", "1, 8"})
+    void besideADeadNodeTheClockThatATimeDaemonVouchesForGivesTheTime(int right, int seconds) {
+        Cluster cluster = withTwoClocksApartBy(Duration.ZERO);
+        runTimeDaemon(cluster, right);
+        slew(cluster, 1 - right, seconds);
+        assertTimeIsThatOf(cluster, right);
+    }
+
+    @Test
+    @KnownIssue(symptom = "behind the right clock")
+    void besideADeadNodeAndWithNoTimeDaemonTheRightClockGivesTheTime() {
+        Cluster cluster = withTwoClocksApartBy(Duration.ZERO);
+        slew(cluster, 1, -8);
+        assertTimeIsThatOf(cluster, 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void besideTwoDeadNodesOfFiveOneFastClockBarsNoCapture(int fast) {
+        var cluster = new Cluster(simulation, Plan.calm(5, 5, 1), diary);
+        cluster.machine(fast).shiftClock(Duration.ofHours(1));
+        openAccounts(started(cluster));
+        Operation capture = captureOf(cluster, "hold", 600);
+        List.of(3, 4).forEach(id -> cluster.machine(id).kill());
+        cluster.scheduler.runFor(Duration.ofSeconds(40));
+        assertApplied(cluster, "capture", capture);
+    }
+
+    private static void runTimeDaemon(Cluster cluster, int id) {
+        requireNonNull(cluster.up(id)).node().clock().hearDaemon(0L);
+        cluster.scheduler.after(Duration.ofSeconds(1), () -> runTimeDaemon(cluster, id));
+    }
+
+    private static void assertTimeIsThatOf(Cluster cluster, int id) {
+        cluster.scheduler.runFor(Duration.ofSeconds(3));
+        long time = call(cluster, gateway -> gateway.tick(0));
+        assertThat(cluster.machine(id).wallMicros() - time).as("behind the right clock").isBetween(-200_000L, 200_000L);
     }
 
     @Test
