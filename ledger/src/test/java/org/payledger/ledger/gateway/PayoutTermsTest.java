@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.math.BigInteger;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -25,8 +26,11 @@ import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.Split;
 import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Counters;
 import org.payledger.ledger.protocol.Evidence;
 import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.protocol.SalesWindow;
 import org.payledger.ledger.shard.accounts.SalesDays;
 import org.payledger.ledger.shard.state.RuleVersion;
 
@@ -326,6 +330,18 @@ final class PayoutTermsTest extends TermsScript {
         soldOn(0, 3);
         notify(old, Fact.Type.DISPUTE_OPENED, "dp", 500);
         assertThat(payable()).containsExactly(523L, 3L, 20L, 500L);
+    }
+
+    @Test
+    void oneEntryGoesThroughOnlySoManyDaysOfSales() {
+        setTerms(1, 0, 0);
+        for (int day = 0; day < SalesDays.KEPT_DAYS; day++) {
+            soldOn(1, 10);
+            passDays(1);
+        }
+        var sweep = new Command.GatherSales(shop, Counters.ZERO, null, new SalesWindow(PayoutTerms.NONE, 0, null));
+        assertThat(world.send(1, Collections.nCopies(2000, sweep).toArray(Command[]::new))).isEqualTo(Reply.LATER);
+        assertThat(moved(payOut(9999))).isEqualTo(2000);
     }
 
     /** A request that has been stopped once a shard has answered a certain message. */

@@ -18,6 +18,7 @@ import org.payledger.ledger.model.PayoutTerms;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.protocol.RecentSales;
 import org.payledger.ledger.protocol.SalesWindow;
+import org.payledger.ledger.shard.state.Allowance;
 import org.payledger.ledger.shard.state.Header;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.shard.state.Rows;
@@ -38,6 +39,8 @@ import org.payledger.ledger.store.Table;
 public final class SalesDays {
     public static final int KEPT_DAYS = 200;
 
+    /** So many days are as much work as one row of the {@link Allowance}, which a thousand full histories thus use up. */
+    private static final int DAYS_PER_ROW = 10;
     private static final Codec<Day> DAYS = Codec.of(Day.class);
     private static final Codec<Long> TIMES = Codec.of(Long.class);
     private static final byte[] NO_CORRECTION = Codec.of(Exact.class).encode(Exact.ZERO);
@@ -134,9 +137,16 @@ public final class SalesDays {
             rows.put(place, new Day(day, row.earnedBefore, row.correction.add(Exact.valueOf(amount))));
     }
 
+    /** Whether a command that reads a part's days must wait for another log entry. */
+    boolean putsOffReading() {
+        return header.follows(RuleVersion.V0_9) && header.allowance.putsOff(KEPT_DAYS);
+    }
+
     RecentSales within(Account part, SalesWindow window) {
+        NavigableMap<Long, Exact> days = byDay(store, part.key(), part.sums().earned());
+        if (header.follows(RuleVersion.V0_9)) header.allowance.spend(days.size() / DAYS_PER_ROW, KEPT_DAYS);
         RecentSales sum = RecentSales.NONE;
-        for (Map.Entry<Long, Exact> sold : byDay(store, part.key(), part.sums().earned()).entrySet()) {
+        for (Map.Entry<Long, Exact> sold : days.entrySet()) {
             if (window.delays(sold.getKey())) sum = sum.plus(new RecentSales(sold.getValue(), Exact.ZERO));
             if (window.reserves(sold.getKey())) sum = sum.plus(new RecentSales(Exact.ZERO, sold.getValue()));
         }

@@ -107,6 +107,7 @@ public final class SubAccounts {
     }
 
     public Reply gather(Command.GatherSales gather) {
+        if (postings.sales.putsOffReading()) return Reply.LATER;
         Reply reply = gather(new Command.Gather(gather.account(), gather.home(), EVERYTHING, gather.rank()));
         return reply instanceof Reply.Part ? partAndSales(gather.account(), gather.window()) : reply;
     }
@@ -158,6 +159,7 @@ public final class SubAccounts {
 
     /** Under payout terms the asker's own rights may be withheld, so it gives them all up, and is granted its whole debit. */
     private Reply grantPayable(Command.Ask ask, Account home, Link link) {
+        if (postings.sales.putsOffReading()) return Reply.LATER;
         Need need = ask.need();
         Exact wanted = Exact.valueOf(Objects.requireNonNullElse(need.upTo(), need.debit()));
         Exact payable = postings.withholding.payable(home, postings.turns.spare(home, need.rank()), ask.evidence());
