@@ -154,7 +154,6 @@ public final class Machine {
         diskNanos = typical.toNanos();
     }
 
-    /** While the disk hangs, no offloaded work begins. */
     /** Whether its loops say that they have no time to spare, as those of a node with few cores do. */
     public void setBusy(boolean isBusy) {
         busy = isBusy;
@@ -164,6 +163,7 @@ public final class Machine {
         return busy;
     }
 
+    /** While the disk hangs, no offloaded work begins. */
     public void setDiskHangs(boolean hangs) {
         diskHangs = hangs;
         for (Runnable work : awaitingDisk)
