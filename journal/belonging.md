@@ -39,7 +39,7 @@ peers were replaced can learn only from strangers, and just when it cannot reach
 A hash of the predecessor in each map does not help either, since the copy's first change follows the very map that the original has. So the new node asks
 instead. It holds nothing, and loses nothing by waiting.
 
-This does not stop a copy's node that has already started among the copies, and is then pointed at the original, or one added to a copy whose shard 0 was forced.
+This does not stop a copy's node that has already started among the copies, and is then pointed at the original, or one that meets an original which has been forced since the copy.
 Both look like a cluster's own nodes after an outage.
 
 **A former group.** Asking every node for its voters before an election would need a new message, and would not stop a group that was elected while it was cut off.

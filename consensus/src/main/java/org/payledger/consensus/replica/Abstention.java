@@ -10,9 +10,9 @@ import org.payledger.consensus.core.Message;
 import org.payledger.consensus.core.Raft;
 
 /**
- * Keeps a replica out of every majority while its {@link Arbiter} knows that its lineage has been replaced, so that it helps no peer
- * which cannot know that. A replica that has been away abstains until the arbiter has tried to read its record again. One that
- * is stopped while its group serves disputes the fence.
+ * Keeps a replica out of every majority while its {@link Arbiter} knows that its lineage has been replaced, or its node that the
+ * group has moved on, so that it helps no peer which cannot know that. A replica that has been away abstains until the arbiter has
+ * tried to read its record again. One that is stopped while its group serves disputes the fence.
  */
 final class Abstention {
     /** An ordinary election is over long before this, and no other history can begin to serve within it. */
@@ -105,6 +105,8 @@ final class Abstention {
         objection = arbiter.objectionToCounting(site.group(), history).orElse(null);
         if (counted && objection != null && site.loop().nanoTime() - servingUntilNanos < 0)
             arbiter.dispute(site.group(), history);
+        if (objection == null)
+            objection = site.roster().objectionToCounting(site.group(), raft.log().members().voters()).orElse(null);
         if (objection != null) raft.suspend();
         raft.abstain(reading || objection != null);
     }

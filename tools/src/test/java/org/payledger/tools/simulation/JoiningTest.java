@@ -22,6 +22,7 @@ import org.payledger.server.cluster.Member.State;
 import org.payledger.server.cluster.api.ClusterStatus;
 import org.payledger.server.cluster.api.StopCheck;
 import org.payledger.server.host.log.ClusterVersions;
+import org.payledger.testkit.KnownIssue;
 import org.payledger.tools.chaos.history.Operation.OpenAccount;
 
 /** Machines come with tokens and go without a word, and the cluster mends itself. */
@@ -121,6 +122,20 @@ final class JoiningTest {
             script.force(0, 0);
             script.runFor(5);
             assertRefused(script, "token", script.cluster.applicant(3, true), "shard 0 has been forced");
+        }
+    }
+
+    /** It looks like a node whose addition the forced quorum has lost. */
+    @Test
+    @KnownIssue(symptom = "the original's nodes.*Expected size: 3 but was: 4")
+    void aNodeThatWasAddedToACopyIsNotTakenInByAnOriginalThatHasSinceBeenForced() {
+        try (var script = new Script(1)) {
+            ClusterMap copy = script.cluster.adding(script.cluster.map(), 3, null);
+            script.kill(1, 2);
+            script.force(0, 0);
+            script.cluster.setUp(copy.member(3), copy);
+            script.runFor(20);
+            assertThat(script.node(0).map().members()).as("the original's nodes").hasSize(3);
         }
     }
 
