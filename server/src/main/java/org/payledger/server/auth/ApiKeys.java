@@ -17,7 +17,6 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.Act;
-import org.payledger.ledger.model.Actor;
 import org.payledger.ledger.model.Register;
 import org.payledger.runtime.Loop;
 import org.payledger.server.http.Authenticator;
