@@ -189,8 +189,13 @@ its test. Those that are still open say so.
 | [Roles by speed](roles-by-speed.md) | The lead and the gateway node go to the faster machines. Taking out waits did not move the tail |
 | [HTTP/2](http2.md) | Stock clients need no pool, and share packets |
 | [Recovering in order](recovering-in-order.md) | Where a recovery's seconds go, why calls starved, and the client's backlog |
-| [Serving during a restore](serving-during-a-restore.md) | Old history can arrive behind the payments, and why that is not the default |
+| [Serving during a restore](serving-during-a-restore.md) | Old history could arrive behind the payments. It was withdrawn |
 | [A quicker forced quorum](a-quicker-forced-quorum.md) | The survivor keeps its loaded state |
 | [Payout terms](payout-terms.md) | A delay and a rolling reserve, from one row for each day |
 | [Kubernetes](kubernetes.md) | An image, a chart, and secrets that rotate |
 | [Clean stops](clean-stops.md) | Why a pod that stopped cleanly cannot always count as restarted |
+| [Whose a node is](belonging.md) | The cluster's id is proved and compared, and a ledger is founded once |
+| [Three answers from an archive](three-answers.md) | "Cannot tell" lets no history serve |
+| [Stripe's events in any order](stripe-in-any-order.md) | All that is known of a charge takes one commit |
+| [One date and one version](one-date-and-one-version.md) | A request is judged at one of each, and `finalize` is a barrier |
+| [The cost of 0.9.0](cost-of-0.9.0.md) | What the second fsync costs again |
