@@ -32,7 +32,7 @@ The first and third hold from cluster version 9.
 
 ## Measured
 
-`StripeEveryOrderTest` tells 29 stories of two to five steps in every order, and tries a payout before each commit. Of the first 21, fifteen failed before the change. Three of those were
+`StripeEveryOrderTest` tells 30 stories of two to five steps in every order, and tries a payout before each commit. Of the first 21, fifteen failed before the change. Three of those were
 in nobody's report: a voided hold, a refund of a debit that only the notification called settled, and a cancellation that overtook a relabelling. The first attempt
 still failed for a charge that was named with both a payment and an open hold, which is why a hold counts as provisional. Eight more stories then showed that a wrong label hid
 its refunds from a notification that named the right payment.

@@ -33,7 +33,8 @@ final class Attempt {
         failed |= failure;
         boolean collects = !failure && fact.news() != News.PAYMENT_PROCESSING;
         collected |= collects;
-        booked |= collects && (fact.news() != News.REFUND_FAILED || fact.captured() != 0);
+        // A success that comes after the failure shows only as that failure again, with a total.
+        booked |= fact.captured() != 0 || (collects && fact.news() != News.REFUND_FAILED);
     }
 
     boolean hasEnded() {

@@ -28,16 +28,25 @@ final class Attribution implements AutoCloseable {
         String source();
     }
 
-    /** The ledger has the id under a payment, as that charge or as a part of it. */
+    /**
+     * The ledger has the id under a payment, as that charge or as a part of it.
+     *
+     * @param trusted whether the account that said so was known to speak for the payment
+     */
     @Tag(1)
-    public record Followed(String source, String payment, String charge) implements Mention {}
+    public record Followed(String source, String payment, String charge, boolean trusted) implements Mention {}
 
     /**
      * @param isId false if the row has no label, or words in its place that name a key with no payment
      * @param keyFamily if its label is a key, the {@linkplain Clue#family family} of the ids that show that key; else empty
+     * @param charge if it has no label, the id of its charge as far as the report gives it; else empty
      */
     @Tag(2)
-    public record Booked(Row row, boolean isId, String keyFamily) implements Mention {
+    public record Booked(Row row, boolean isId, String keyFamily, String charge) implements Mention {
+        Booked(Row row, boolean isId, String keyFamily) {
+            this(row, isId, keyFamily, "");
+        }
+
         @Override
         public String source() {
             return row.source();
@@ -77,9 +86,10 @@ final class Attribution implements AutoCloseable {
 
     /** The ids in a fact with no charge are the sender's own, which other payments may have too. */
     void add(Learned fact) {
-        if (fact.charge().isEmpty() || !fact.trusted()) return;
-        mentions.add(new Followed(fact.charge(), fact.payment(), fact.charge()));
-        if (!fact.subject().isEmpty()) mentions.add(new Followed(fact.subject(), fact.payment(), fact.charge()));
+        if (fact.charge().isEmpty()) return;
+        if (fact.trusted()) mentions.add(new Followed(fact.charge(), fact.payment(), fact.charge(), true));
+        if (!fact.subject().isEmpty())
+            mentions.add(new Followed(fact.subject(), fact.payment(), fact.charge(), fact.trusted()));
     }
 
     void add(Booked booked) {
@@ -95,12 +105,14 @@ final class Attribution implements AutoCloseable {
     }
 
     private void place(List<Mention> group) {
-        List<Followed> owners = group.stream().filter(Followed.class::isInstance).map(Followed.class::cast).distinct()
+        List<Followed> all = group.stream().filter(Followed.class::isInstance).map(Followed.class::cast).distinct()
                 .toList();
+        List<Followed> owners = all.stream().filter(Followed::trusted).toList();
         for (Mention mention : group) {
             if (!(mention instanceof Booked booked)) continue;
+            String charge = booked.charge.isEmpty() && !all.isEmpty() ? all.getFirst().charge : booked.charge;
             if (owners.size() == 1) place(booked, owners.getFirst());
-            else if (owners.isEmpty() && needsSearch(booked.row)) lookUps.run(() -> search(booked.row));
+            else if (owners.isEmpty() && needsSearch(booked.row, charge)) lookUps.run(() -> search(booked.row, charge));
             else
                 byLabel(booked);
         }
@@ -122,14 +134,16 @@ final class Attribution implements AutoCloseable {
         }
     }
 
-    /** A slow charge may be booked in a period that has no news of it. */
-    private boolean needsSearch(Row row) {
-        return row.payment().isEmpty() && row.category() == Clue.Category.CHARGE && row.isOwn()
+    /** A slow charge may be booked in a period that has no news of it, and the facts of a refund or a dispute may name no charge. */
+    private boolean needsSearch(Row row, String charge) {
+        boolean isOfPart = row.category().part != Clue.Part.CHARGE;
+        return row.payment().isEmpty() && (isOfPart || row.category() == Clue.Category.CHARGE) && row.isOwn()
+                && !charge.isEmpty()
                 && searches.incrementAndGet() <= MOST_SEARCHES;
     }
 
-    private void search(Row row) {
-        collected.apply(row.source()).map(row::of).ifPresentOrElse(placed, () -> unplaced.accept(row));
+    private void search(Row row, String charge) {
+        collected.apply(charge).map(row::of).ifPresentOrElse(placed, () -> unplaced.accept(row));
     }
 
     private static boolean hasFailed(Followed owner, List<Clue> timeline) {

@@ -70,7 +70,7 @@ public sealed interface Clue {
      * A row of the report.
      *
      * @param subject the processor's id of the refund or dispute; empty for a charge; the category if it is another
-     * @param request the ledger's id of the refund, or empty
+     * @param request the ledger's id of the refund, or the processor's id of a release; otherwise empty
      * @param amount in minor units; outflows are negative
      * @param source the processor's id of the charge, refund or dispute, or empty
      * @param conversion the row's own id if the processor converted its currency, and otherwise empty

@@ -55,15 +55,25 @@ final class History {
         posted = made.amount();
         earliest = made.time();
         facts.forEach(this::post);
-        // Any connected account can happen to use the payment's key.
-        Set<String> trusted = facts.stream().filter(Learned::trusted).map(Learned::account).collect(Collectors.toSet());
+        Set<String> trusted = trustedAccounts(facts);
         withoutMistakenFailures(facts).filter(fact -> trusted.contains(fact.account())).forEach(this::learn);
         Map<String, Story> carriers = pairByLabel();
         unheardOf = rows.stream().filter(row -> row.category() == Category.CHARGE).map(Row::source)
                 .filter(source -> areNamed() && !source.isEmpty() && !charges.containsKey(source))
                 .collect(Collectors.toSet());
         rows.forEach(row -> storyOf(row, carriers).add(row));
+        rows.stream().filter(row -> row.category() == Category.PARTIAL_CAPTURE_REVERSAL)
+                .flatMap(row -> Stream.ofNullable(stories.get(new Name(Part.REFUND, row.request()))))
+                .forEach(Story::takeForRelease);
         pairByAmount();
+    }
+
+    /** Any connected account can happen to use the payment's key, but not the id of a charge that a notification has named. */
+    private static Set<String> trustedAccounts(List<Learned> facts) {
+        Set<String> named = facts.stream().filter(fact -> fact.account().isEmpty() && !fact.charge().isEmpty())
+                .map(Learned::charge).collect(Collectors.toSet());
+        return facts.stream().filter(fact -> fact.trusted() || named.contains(fact.charge())).map(Learned::account)
+                .collect(Collectors.toSet());
     }
 
     /** A refund that {@linkplain Stripe#AGAIN counts again} is one refund at the processor, and had not failed there. */

@@ -34,6 +34,10 @@ record Reading(Period period, Story story, Standing start, Standing end) {
             case DISPUTE -> reinstatements();
             case TOTAL -> throw new IllegalStateException("the total has no story");
         });
+        if (story.rows.isEmpty() && IntStream.range(start.steps(), end.steps()).anyMatch(story::mayBeBookedReturn)) {
+            verdict = verdict.and(Verdict.undecided("it has failed, and has no rows though it may have been booked",
+                    "look it up at the processor"));
+        }
         // Where the ledger's times prove nothing, the rows' own dates count.
         return verdict.grade() == Grade.UNDECIDED && story.rows.stream().anyMatch(period::excludes)
                 ? Verdict.DIFFERS

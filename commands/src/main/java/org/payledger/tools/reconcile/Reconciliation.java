@@ -162,7 +162,7 @@ final class Reconciliation {
             } else if (!row.payment().isEmpty()) {
                 attribution.add(new Booked(row, true, ""));
             } else if (key.isEmpty()) {
-                attribution.add(new Booked(row, false, ""));
+                attribution.add(new Booked(row, false, "", line.charge()));
             } else {
                 String family = Ids.partThatShows(KeyHash.of(sha256, key));
                 byKey.start(() -> keys.find(key).thenCompose(id -> id.isPresent()

@@ -45,8 +45,12 @@ final class Report implements AutoCloseable {
     private static final int MAX_CATEGORIES = 100;
     private static final long MAX_AMOUNT = (1L << 53) - 1;
 
-    /** A row. Its payment is the ledger's id, or else empty; then the key names it, unless that is empty too. */
-    record Line(Row row, String key) {}
+    /**
+     * A row. Its payment is the ledger's id, or else empty; then the key names it, unless that is empty too.
+     *
+     * @param charge the id of the charge that it is about, or empty
+     */
+    record Line(Row row, String key, String charge) {}
 
     private final SpreadsheetCsv csv;
     private final Column category;
@@ -69,7 +73,7 @@ final class Report implements AutoCloseable {
     /** @param number its place among the report's files */
     Report(Path file, int number) {
         this.number = number;
-        csv = SpreadsheetCsv.open(file, CATEGORY, "currency", "gross", PAYMENT + "|" + KEY);
+        csv = SpreadsheetCsv.open(file, CATEGORY, "currency", "gross", PAYMENT + "|" + KEY + "|source_id");
         id = csv.column("balance_transaction_id|id");
         created = csv.column("created_utc");
         category = csv.column(CATEGORY);
@@ -156,12 +160,16 @@ final class Report implements AutoCloseable {
             code = original;
         }
         String paid = paymentId();
-        // The source of a release is a refund, of which the ledger never hears.
+        // The source of a release is a refund, which the ledger has only if it has mistaken it for one.
+        String request = kind == Category.PARTIAL_CAPTURE_REVERSAL
+                ? csv.text(source)
+                : kind.part == Part.REFUND ? identifier(ownRefund) : "";
         Column origin = kind.part == Part.CHARGE && !csv.text(charge).isEmpty() ? charge : source;
         return new Line(
-                new Row(paid, kind, subject, kind.part == Part.REFUND ? identifier(ownRefund) : "", amount, code,
+                new Row(paid, kind, subject, request, amount, code,
                         csv.text(origin), conversion, booked(), new Place(number, csv.line())),
-                paid.isEmpty() ? identifier(key) : "");
+                paid.isEmpty() ? identifier(key) : "",
+                kind.part == Part.CHARGE ? csv.text(origin) : paid.isEmpty() ? csv.text(charge) : "");
     }
 
     private String subject(Part part) {

@@ -76,6 +76,8 @@ final class Story {
     private boolean undone;
     /** Whether it is a refund that the processor has said it paid out. */
     private boolean paidOut;
+    /** Whether it is a refund of a captured charge at Stripe, whose success leaves no fact if its failure has come first. */
+    private boolean mayBePaidOut;
     /** What a dispute had claimed when it last closed with nothing withdrawn. */
     private long dismissedAmount;
     /** Whether it is a dispute whose amount is a running total, of withdrawals that may each be less. */
@@ -140,7 +142,18 @@ final class Story {
         };
     }
 
-    /** Whether there is such a step from one step up to another, and none of these rows undoes anything. */
+    /** Whether a step undoes what Stripe usually books, though the ledger has no word that it did. */
+    boolean mayBeBookedReturn(int step) {
+        return mayBePaidOut && change(step) > 0;
+    }
+
+    /** Takes this refund to have been only the release of an uncaptured rest, which has no rows of a refund. */
+    void takeForRelease() {
+        paidOut = false;
+        mayBePaidOut = false;
+    }
+
+    /** Whether there is a {@linkplain #isBookedReturn booked return} from one step up to another, and none of these rows undoes anything. */
     boolean lacksReturn(int start, int end, List<Row> among) {
         return IntStream.range(start, end).anyMatch(this::isBookedReturn)
                 && among.stream().noneMatch(row -> row.category().undoes());
@@ -269,6 +282,7 @@ final class Story {
         plain |= !request && !reported && fact.charge().isEmpty();
         reported |= !request;
         paidOut |= fact.news() == News.REFUND_SUCCEEDED;
+        mayBePaidOut |= fact.news() == News.REFUND_FAILED && fact.charged() != 0 && fact.captured() != 0;
         reinstated = Math.max(reinstated, returned);
         undone |= fact.news() == News.REFUND_FAILED || (fact.news() == News.DISPUTE_WON && fact.withdrawn() == 0);
         moveTo(undone ? 0 : Math.min(0, reinstated - amount), fact.time(), basis,

@@ -356,6 +356,20 @@ class StripeEveryOrderTest {
         });
     }
 
+    @Test
+    void theReleaseIsRecordedAsARefund() throws IOException {
+        inEveryOrder(story -> {
+            String payment = story.pay(false);
+            Sale sale = story.sale(false).authorize().captureWithOldSdk(3_000);
+            story.events(2_940, "charge.captured", "refund.created");
+            story.step("request", () -> story.rig.node.keyed("/v1/refunds", story.key + "-refund", "{'payment':'"
+                    + payment + "','amount':2000,'refund':'" + sale.lastRefund.getId() + "','allow_owed':true}"));
+            story.notification("payment", payment, sale.charge.getId(), 3_000);
+            story.end = 2_940;
+            nothingIsListed(story);
+        });
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aConnectedAccountsDebitBounces(boolean labelled) throws IOException {

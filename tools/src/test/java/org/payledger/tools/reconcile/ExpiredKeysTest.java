@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -24,6 +25,7 @@ import org.payledger.client.model.Capture;
 import org.payledger.client.model.NewAccount;
 import org.payledger.client.model.NewHold;
 import org.payledger.client.model.NewPayment;
+import org.payledger.client.model.NewRefund;
 import org.payledger.client.model.Notification;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
@@ -146,6 +148,18 @@ class ExpiredKeysTest {
         assertThat(reconcileAmidADebit("py_slow", "pending")).startsWith("3");
     }
 
+    /** As after an import, whose refunds are requests that no notification has named. */
+    @Test
+    void aReportWithNoLabelsFindsARecordedRefundByItsCharge() throws Exception {
+        String payment = pay("imported");
+        collect(payment, "ch_old");
+        Instant start = now();
+        ledger.refund("imported-refund", new NewRefund(payment, 300, "re_old", Map.of())).join().orThrow();
+        String report = "category,source_id,charge_id,gross,currency\nrefund,re_old,ch_old,%s,usd\n";
+        assertThat(reconcileReport(List.of(), report.formatted("-3.00"), start, now())).isEqualTo("0");
+        assertThat(reconcileReport(List.of(), report.formatted("-4.00"), start, now())).isEqualTo("4 differs");
+    }
+
     private String reconcileAmidADebit(String charge, String end) throws IOException, InterruptedException {
         String payment = pay(charge);
         tell(payment, charge, "pending");
@@ -192,8 +206,11 @@ class ExpiredKeysTest {
 
     private String reconcile(List<String> options, String key, Instant from, Instant to, String... rows)
             throws IOException {
-        Path report = Files.writeString(dir.resolve("report.csv"),
-                HEADER + String.join("\n", rows).replace("#", key) + "\n");
+        return reconcileReport(options, HEADER + String.join("\n", rows).replace("#", key) + "\n", from, to);
+    }
+
+    private String reconcileReport(List<String> options, String text, Instant from, Instant to) throws IOException {
+        Path report = Files.writeString(dir.resolve("report.csv"), text);
         var run = TestCluster.command(Stream.concat(Stream.of("reconcile", report.toString(), "--json", "--dir",
                 cluster.nodes().root().toString(), "--from", from.toString(), "--to", to.toString(), "--lateness", "0"),
                 options.stream()).toArray(String[]::new));

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.client.model.Net;
 import org.payledger.tools.reconcile.Clue.Category;
@@ -58,6 +59,14 @@ class JudgeRefundsTest {
         assertThat(judge(OLD, collected(2), asked)).isEqualTo("refund missing in report");
         assertThat(judge(OLD, collected(2), learned(News.REFUND_REQUESTED, "re", 300, 300, 50), notice, refund(-300)))
                 .isEqualTo("refund excused");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ch, ''", "other, refund missing in ledger"})
+    void anAccountSpeaksForThePaymentOnceANotificationHasNamedItsCharge(String charge, String findings) {
+        Clue stripes = new Learned("p", "acct", false, News.REFUND_SUCCEEDED, "re", "", 300, 0, charge, 1000, 1000, 101,
+                List.of(new Net("c", 300)), 110);
+        assertThat(judge(NEW, stripes, charged(0, 120), charge(1000), refund(-300))).isEqualTo(findings);
     }
 
     @Test
