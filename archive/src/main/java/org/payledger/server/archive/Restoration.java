@@ -1,7 +1,6 @@
 package org.payledger.server.archive;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -22,7 +21,6 @@ import org.payledger.server.objects.BadObject;
 import org.payledger.server.objects.ObjectStore;
 import org.payledger.server.volumes.VolumeFiles;
 import org.payledger.storage.files.CheckedFiles;
-import org.payledger.storage.files.Disk;
 import org.payledger.storage.files.SealedFile;
 
 /**
