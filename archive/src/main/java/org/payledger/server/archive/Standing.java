@@ -7,7 +7,7 @@ import org.payledger.codec.Since;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Forcing;
 import org.payledger.server.archive.ArchiveSettings.Days;
-import org.payledger.server.volumes.VolumeFiles;
+import org.payledger.server.volumes.VolumeFiles.Name;
 
 /**
  * What a restore must know of a shard at the end of a chunk, without replaying it. The time and the slots may be from a little
@@ -27,7 +27,7 @@ import org.payledger.server.volumes.VolumeFiles;
  */
 public record Standing(long timeMicros, long position, long floor, List<Growth> growth, int founded,
         List<Forcing> forcings, List<Long> forcedMicros, int restores, @Nullable SlotMap slots,
-        @Since(Days.FIRST_VERSION) @Nullable Days days, @Since(9) VolumeFiles.@Nullable Name lastVolume) {
+        @Since(Days.FIRST_VERSION) @Nullable Days days, @Since(9) @Nullable Name lastVolume) {
     private static final int MAX_GROWTHS = 16;
 
     /** That a shard knew of so many shards, at the earliest from a time on. */

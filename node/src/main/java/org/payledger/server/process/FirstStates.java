@@ -15,7 +15,6 @@ import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.config.NodeDirectory;
 import org.payledger.server.objects.Location;
 import org.payledger.server.objects.ObjectStore;
-import org.payledger.storage.MemoryLimits;
 import org.payledger.storage.RemoteFiles;
 import org.payledger.storage.files.Disk;
 import org.slf4j.Logger;

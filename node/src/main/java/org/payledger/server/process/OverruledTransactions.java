@@ -25,7 +25,6 @@ import org.payledger.server.host.log.Batch;
 import org.payledger.server.routing.BackgroundGateway;
 import org.payledger.server.shipping.Volumes;
 import org.payledger.storage.DurableStore;
-import org.payledger.storage.RemoteFiles;
 import org.payledger.storage.Storage;
 import org.payledger.storage.files.Disk;
 import org.slf4j.Logger;

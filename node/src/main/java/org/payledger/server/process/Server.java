@@ -62,7 +62,6 @@ import org.payledger.server.http.Limits;
 import org.payledger.server.http.Routes;
 import org.payledger.server.node.MapChart;
 import org.payledger.server.node.Node;
-import org.payledger.server.objects.Location;
 import org.payledger.server.shipping.ArchiveRoutes;
 import org.payledger.server.shipping.Archiving;
 import org.payledger.server.stripe.OldCharges;
