@@ -11,6 +11,7 @@ import java.util.stream.Stream;
  * One thing that a shard's leader does to bring the shard to its goal. A voter is added before one is removed,
  * and both go through the shard's own log, so a leader that is cut off can change nothing and no step lowers the number
  * of live copies below the goal's. Nor does one leave too few replicas of different origins to confirm an answer.
+ * {@link Voters} says who may join and leave.
  */
 sealed interface Step {
     /** Copies the shard to a node and makes it a voter. */
@@ -45,30 +46,16 @@ sealed interface Step {
         }
         boolean keepsZones = ZoneSpread.majorityAmong(map, goal).isEmpty()
                 && ZoneSpread.majorityAmong(map, voters).isEmpty();
-        // A lost voter goes first, unless that leaves one zone a majority. Of those that answer, one that crowds a zone does.
-        // A leader cannot remove itself, so it goes last.
-        Optional<Integer> surplus = voters.stream().filter(node -> !goal.contains(node))
-                .min(Comparator.<Integer, Boolean>comparing(node -> keepsZones && ZoneSpread
-                        .majorityAmong(map, voters.stream().filter(other -> !other.equals(node)).toList()).isPresent())
-                        .thenComparing(node -> node == self || answering.test(node))
-                        .thenComparingLong(node -> -zoneMates(map, node, voters).count())
-                        .thenComparing(node -> node == self));
-        // A node that answers is not let go while one that stays is behind or down, or while its word is needed.
-        List<Integer> sources = voters.stream()
-                .filter(node -> map.replicas() > 1 && (node == self || answering.test(node)) && !uncompared.test(node))
-                .toList();
-        boolean isNeeded = sources.size() == map.replicas() / 2 + 1 && surplus.filter(sources::contains).isPresent();
-        boolean restSuffice = !isNeeded && voters.stream().filter(goal::contains)
-                .allMatch(node -> node == self || fitToLead.test(node));
+        var current = new Voters(map, voters, goal, self, answering.or(node -> node == self),
+                fitToLead.or(node -> node == self), uncompared);
         // Half of four voters are no majority, and a zone may hold that many, so this comes before all else.
-        if (voters.size() > goal.size()
-                && surplus.filter(node -> node != self && (restSuffice || !answering.test(node))).isPresent()) {
-            return surplus.map(Remove::new);
-        }
+        Optional<Integer> surplus = current.surplusBeside(Stream.ofNullable(joining).filter(goal::contains));
+        if (surplus.filter(node -> node != self).isPresent()) return surplus.map(Remove::new);
         if (joining != null) {
             // A forced quorum has dropped it. The newcomer may be down, or may be a founder that waits for this one.
             Optional<Integer> dropped = now.members().stream()
-                    .filter(node -> goal.contains(node) && !voters.contains(node) && answering.test(node)).findFirst();
+                    .filter(node -> goal.contains(node) && !voters.contains(node) && answering.test(node))
+                    .filter(current::mayPromote).findFirst();
             if (dropped.isPresent()) return dropped.map(Add::new);
             boolean awaited = map.isFounding(shard) && now.holders().stream()
                     .anyMatch(node -> node != self && goal.contains(node) && !fitToLead.test(node));
@@ -79,6 +66,9 @@ sealed interface Step {
                 return misled ? Optional.of(new HandOver(goal.getFirst())) : publish(now.holders(), goal);
             }
             if (!goal.contains(joining)) return publish(now.members(), goal);
+            // Another zone's copy has to come first.
+            if (!current.mayPromote(joining))
+                return publish(now.members().size() < map.replicas() ? now.holders() : now.members(), goal);
             return answering.test(joining) ? Optional.of(new Add(joining)) : Optional.empty();
         }
         List<Integer> kept = now.members().stream().filter(node -> voters.contains(node) || goal.contains(node))
@@ -92,9 +82,9 @@ sealed interface Step {
         Optional<Step> handOver = betterLeaders(map, goal, self, returned)
                 .filter(node -> node != self && voters.contains(node) && fitToLead.test(node)).findFirst()
                 .map(HandOver::new);
-        if (voters.size() > goal.size() && surplus.isPresent() && restSuffice && handOver.isPresent()) return handOver;
+        if (surplus.isPresent() && handOver.isPresent()) return handOver;
         List<Integer> wanted = goal.stream().filter(node -> !voters.contains(node) && answering.test(node))
-                .sorted(Comparator.comparingLong(node -> zoneMates(map, node, voters)
+                .filter(current::mayAdd).sorted(Comparator.comparingLong(node -> current.zoneMates(node)
                         .mapToLong(mate -> mate == self ? 2 : answering.test(mate) ? 1 : 0).sum()))
                 .toList();
         boolean whole = voters.size() >= goal.size()
@@ -104,12 +94,13 @@ sealed interface Step {
             // With a second copy, the voter that it replaces would have to stay until one of them had been compared.
             if (whole && map.replicas() > 1 && voters.stream().anyMatch(uncompared::test)) continue;
             // A voter that is lost or missing is not made up for in a zone that has its share.
-            if (!whole && keepsZones && zoneMates(map, node, voters)
+            if (!whole && keepsZones && current.zoneMates(node)
                     .filter(mate -> mate == self || answering.test(mate)).count() >= map.replicas() / 2) {
                 continue;
             }
             if (!mayCopy(map, node)) continue;
-            if (whole && !goal.contains(self) && zoneMates(map, node, voters).anyMatch(mate -> mate == self)) {
+            if (!goal.contains(self) && current.zoneMates(node).anyMatch(mate -> mate == self)
+                    && (whole || current.with(node).surplus().equals(Optional.of(self)))) {
                 // Half of the voters would be in this zone until this leader could leave, so another leads that copy.
                 if (handOver.isPresent()) return handOver;
                 if (node != wanted.getFirst()) continue;
@@ -125,11 +116,6 @@ sealed interface Step {
         return map.regions() == null
                 ? goal.stream().limit(1)
                 : goal.stream().limit(goal.indexOf(self)).filter(node -> !returned.test(node));
-    }
-
-    private static Stream<Integer> zoneMates(ClusterMap map, int node, List<Integer> voters) {
-        return voters.stream().filter(other -> other != node && Math.max(node, other) < map.members().size()
-                && map.member(node).sharesZoneWith(map.member(other)));
     }
 
     /**
