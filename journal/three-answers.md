@@ -38,6 +38,9 @@ no other objection writes one, so a lone node that keeps restarting holds nothin
 The first design covered only elections that read the archive anyway. A test with nodes whose partition healed failed in the same way, since they have a sure majority. So a shard that has had no leader for 4 s also writes a note.
 That is no condition of its election, and shares 3 s with its reading of the fences, so an outage of the archive still stops no running shard.
 
+The first build gave the note its own 3 s, after a reading and a comparison that each had theirs. Beside a bucket that took a second for each request, no try finished all three, and the shard never started.
+They are now one piece of work, which outlasts a try. Only the last listing of the fences has a limit.
+
 The other option was to hold answers back until the new leader's first upload. It would put the archive on the payment path, and that upload can wait 30 s for a peer's log.
 
 **Cost.** Three listings, a write and a deletion for such an election. After a full stop, a shard now also waits for an archive that can be read and not written.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
@@ -162,6 +163,26 @@ final class TakenOverTest extends ArchivedShard {
 
         delay.set(Duration.ofSeconds(2));
         assertThat(archive.balanceAfterADeposit()).isEqualTo(2);
+    }
+
+    /** Reading the log's end and noting the election each take longer than one try, though a listing of the fences does not. */
+    @Test
+    void aShardStartsBesideAnArchiveThatTakesOverASecondForEachRequest() {
+        cluster.ids().forEach(id -> cluster.machine(id).losePower());
+        List<Long> requests = new ArrayList<>();
+        archive.bucket.apart.put(Bucket.SETTINGS.location(), node -> archive.store.failing(() -> {
+            // One piece of work makes all its requests at the same simulated time.
+            requests.removeIf(nanos -> nanos != cluster.scheduler.nowNanos());
+            requests.add(cluster.scheduler.nowNanos());
+            cluster.machine(node).holdBackWork(Duration.ofMillis(1200L * requests.size()));
+            return SimulatedStore.Luck.ANSWERED;
+        }, Runnable::run));
+        script.runFor(20);
+
+        script.start(0, 1, 2);
+
+        assertThat(cluster.await(() -> !cluster.leadersOf(0).isEmpty(), Duration.ofSeconds(120))).as("a leader")
+                .isTrue();
     }
 
     @Test
