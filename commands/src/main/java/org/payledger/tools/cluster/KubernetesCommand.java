@@ -38,15 +38,6 @@ final class KubernetesCommand implements Callable<Integer> {
     private static final String LABEL = "[a-z0-9](?:[-a-z0-9]*[a-z0-9])?";
     private static final Pattern HOST = Pattern
             .compile("(?<pod>" + LABEL + ")\\.(?<name>" + LABEL + ")\\.(?<namespace>" + LABEL + ")\\.svc");
-    private static final String FIRST_START = """
-            Then start the pods before %1$s, with
-              helm install %2$s deploy/helm -n %3$s -f %4$s --set image=IMAGE
-            They serve once each has taken its first records, and those have been deleted:
-              for pod in %5$s; do
-                until kubectl exec -n %3$s $pod -- test -f /var/lib/payledger/node.json; do sleep 2; done
-              done
-              kubectl delete -f %6$s && rm %6$s
-            """;
 
     /** What all the pods' addresses have in common. */
     private record Release(String name, String namespace, int port) {}
@@ -95,16 +86,27 @@ final class KubernetesCommand implements Callable<Integer> {
                     ? Instant.EPOCH
                     : Instant.now().plus(TIME_TO_FOUND).truncatedTo(ChronoUnit.SECONDS);
             ConfigFiles.write(values, valuesOf(release, pods, model, until));
-            if (!firstData.isEmpty()) {
-                out.printf(FIRST_START, until, release.name, release.namespace, values, firstData.keySet().stream()
-                        .map(node -> podOf(map.member(node)).name()).collect(joining(" ")), founding);
-            }
+            List<Pod> founders = firstData.keySet().stream().map(node -> podOf(map.member(node))).toList();
+            if (!founders.isEmpty()) out.print(firstSteps(release, until, values, founders, founding));
         }
         // The records that found a cluster must be used once, so they leave the nodes' directories.
         for (int node : directory.nodes())
             Disk.deleteTree(directory.node(node).data());
         out.flush();
         return 0;
+    }
+
+    private static String firstSteps(Release release, Instant until, Path values, List<Pod> founders, Path founding) {
+        return """
+                Then start the pods before %1$s, with
+                  helm install %2$s deploy/helm -n %3$s -f %4$s --set image=IMAGE
+                They serve once each has taken its first records, and those have been deleted:
+                  for pod in %5$s; do
+                    until kubectl exec -n %3$s $pod -- test -f /var/lib/payledger/node.json; do sleep 2; done
+                  done
+                  kubectl delete -f %6$s && rm %6$s
+                """.formatted(until, release.name, release.namespace, values,
+                founders.stream().map(Pod::name).collect(joining(" ")), founding);
     }
 
     private static Pod podOf(Member member) {
