@@ -175,8 +175,12 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
         if (file.lacksPayment() && !file.id.isEmpty() && (adjusts || file.hasUndelivered())) {
             file.candidates = new KnownCharges(ledger).candidates(file, files);
             PaymentName known = file.candidates.best().orElse(null);
-            if (file.name == null && known != null && hasVersion8()) docket().takeWaiting(file);
-            agrees &= known != null && hasVersion8() ? naming.addGuess(known) : naming.add(known);
+            if (known == null || !hasVersion8()) {
+                agrees &= naming.add(known);
+            } else {
+                if (file.name == null) docket().takeWaiting(file);
+                agrees &= naming.addGuess(known);
+            }
         } else if (file.hasStrandedLoss() && !file.id.isEmpty()) {
             file.candidates = new KnownCharges(ledger).candidates(file, files);
         }

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -127,7 +128,7 @@ class StripeEveryOrderTest {
             long most = AMOUNT;
             long paid = 0;
             for (String name : names) {
-                Step step = steps.get(name);
+                Step step = Objects.requireNonNull(steps.get(name));
                 long before = paid;
                 rig.ledger.beforeEachWrite(this::payOut);
                 step.action.run();
