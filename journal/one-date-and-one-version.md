@@ -52,3 +52,10 @@ The payout must tell a real rival from a late attempt at a debit that has been a
 three late attempts would shrink a payout again. The time that the rival's gateway had seen is not enough either, since a shard with
 a faster clock may have given it before the payout began. The time of the shard that found the debit undecided is exact: the payout's
 first sweep wrote to that shard, so a later time there is later in fact.
+
+## The model had to learn the new rule
+
+`TermsCheck` aged sales by ledger days, so it demanded the early release, and 2 of 300 seeds of bare shards accused the fix. It is
+unchanged wherever ledger time has not outrun the clients' own. Where it has, and the simulation knows that no leap came with a stop,
+it demands real ages exactly. Otherwise it cannot tell which shard took which leap for a stop, and accepts an age between the two.
+That also holds beyond 198 days, since a shard keeps only 200 days of sales, and such a leap can still release the older ones.
