@@ -135,10 +135,11 @@ public final class Searches {
 
     private CompletableFuture<Cursor> start(SearchBy by, String text, boolean paymentsOnly, @Nullable String cursor) {
         if (cursor == null) {
-            return EveryShard.statuses(calls).thenCompose(statuses -> {
+            return EveryShard.statuses(calls).thenCompose(_ -> {
                 long asOf = Math.max(1, calls.clock());
                 return traces.ofLedger(asOf)
-                        .thenApply(trace -> new Cursor(by, text, asOf, statuses.size(), 0, 0, 0, trace, paymentsOnly,
+                        .thenApply(ledger -> new Cursor(by, text, asOf, ledger.shards(), 0, 0, 0, ledger.trace(),
+                                paymentsOnly,
                                 null));
             });
         }

@@ -113,8 +113,9 @@ public final class Snapshots {
         int endSlot = bound(partition + 1, Math.max(1, partitions));
         if (cursor == null) {
             return (asOf == null ? now() : past(asOf)).thenCompose(time -> traces.ofLedger(time)
-                    .thenCompose(trace -> fill(new Cursor(time, firstSlot, "", endSlot, trace, firstSlot), limit,
-                            List.of(), 0)));
+                    .thenCompose(
+                            ledger -> fill(new Cursor(time, firstSlot, "", endSlot, ledger.trace(), firstSlot), limit,
+                                    List.of(), 0)));
         }
         Cursor from = Cursors.parse(Cursor.class, cursor);
         Cursors.check(from.asOf > 0 && from.slot >= 0 && from.slot < from.endSlot && from.endSlot <= SlotMap.SLOTS

@@ -18,6 +18,9 @@ import org.payledger.ledger.protocol.Reply;
  * <p>A shard with no such record adds nothing, so growth and moves leave a trace as it is.
  */
 final class Traces {
+    /** @param shards counted once each had reached the time, so no shard beyond them has a record up to it */
+    record OfLedger(long trace, int shards) {}
+
     private final Calls calls;
 
     Traces(Calls calls) {
@@ -30,8 +33,8 @@ final class Traces {
         return Futures.all(shards, shard -> ask(shard, query)).thenApply(Traces::sum);
     }
 
-    CompletableFuture<Long> ofLedger(long asOf) {
-        return askEveryShard(asOf).thenApply(Traces::sum);
+    CompletableFuture<OfLedger> ofLedger(long asOf) {
+        return askEveryShard(asOf).thenApply(replies -> new OfLedger(sum(replies), replies.size()));
     }
 
     /** Fails if the ledger's trace has changed. A cursor from before version 5 has none, and fails if a shard says that it may have. */

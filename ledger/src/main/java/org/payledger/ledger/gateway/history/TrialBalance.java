@@ -56,11 +56,10 @@ public record TrialBalance(long asOf, List<Row> rows, @Nullable Map<String, BigI
             snapshots.requireReached("to", to);
             long asOf = Math.max(1, to == null ? calls.clock() : to);
             long after = from == null ? 0 : Math.clamp(from, 0, asOf);
-            // A shard that was founded meanwhile may have records from before that time.
-            return EveryShard
-                    .statuses(calls).thenCompose(all -> Futures.all(IntStream.range(0, all.size()).boxed().toList(),
-                            shard -> sum(calls, shard, after, null, 1).thenCombine(sum(calls, shard, asOf, null, 1),
-                                    (start, end) -> new OfShard(between(start, end), end.pendingFees()))))
+            // A shard that was founded meanwhile may have records from before that time, until every clock has reached it.
+            return snapshots.tickAll().thenCompose(all -> Futures.all(IntStream.range(0, all.size()).boxed().toList(),
+                    shard -> sum(calls, shard, after, null, 1).thenCombine(sum(calls, shard, asOf, null, 1),
+                            (start, end) -> new OfShard(between(start, end), end.pendingFees()))))
                     .thenApply(shards -> new TrialBalance(asOf, merged(shards), pendingFees(shards)));
         });
     }
