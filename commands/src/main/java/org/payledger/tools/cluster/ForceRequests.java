@@ -3,7 +3,6 @@ package org.payledger.tools.cluster;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -24,11 +23,11 @@ import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Maps;
 import org.payledger.server.cluster.Member;
 import org.payledger.server.cluster.RollCall;
+import org.payledger.server.config.ConfigFiles;
 import org.payledger.server.config.NodeDirectory;
 import org.payledger.server.host.log.ClusterVersions;
 import org.payledger.server.process.PidFile;
 import org.payledger.server.shipping.ArchiveTerms;
-import org.payledger.storage.files.Disk;
 import org.payledger.tools.cli.CommandFailure;
 import org.payledger.tools.cli.Housekeeping;
 import picocli.CommandLine.ExitCode;
@@ -148,7 +147,8 @@ final class ForceRequests implements RepeatedForceRequests.Target {
         boolean restarted = Files.exists(note)
                 && Files.getLastModifiedTime(note).toInstant().plus(RECENT).isAfter(Instant.now())
                 && !Files.readString(note).equals(start);
-        Disk.replace(note, start.getBytes(StandardCharsets.US_ASCII));
+        // Commands for other shards may be writing it too, so each needs a draft of its own.
+        ConfigFiles.writePrivately(note, start);
         return restarted;
     }
 

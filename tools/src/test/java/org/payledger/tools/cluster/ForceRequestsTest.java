@@ -11,8 +11,11 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -56,6 +59,17 @@ class ForceRequestsTest {
         assertThat(ForceRequests.noteForceRequest(directory)).isFalse();
         Files.writeString(directory.pid(), "1\n");
         assertThat(ForceRequests.noteForceRequest(directory)).isTrue();
+    }
+
+    @Test
+    void commandsForDifferentShardsMayRunAtOnce(@TempDir Path root) throws Exception {
+        var directory = new NodeDirectory(root);
+        Files.writeString(directory.pid(), "1\n");
+        Callable<Boolean> command = () -> ForceRequests.noteForceRequest(directory);
+        try (var threads = Executors.newFixedThreadPool(4)) {
+            for (var restarted : threads.invokeAll(Collections.nCopies(100, command)))
+                assertThat(restarted.get()).isFalse();
+        }
     }
 
     @Test
