@@ -148,26 +148,20 @@ public final class ClusterCommand {
         record(cluster, client.post("/v1/cluster/regions", Map.of("regions", order), "members"));
         await(cluster, client, map -> map.placements().stream().allMatch(Placement::isSettled));
         JsonNode status = statusOf(client);
-        for (int poll = 1; !order.isEmpty() && isLeadMoving(status); poll++) {
+        var lead = new LeadWatch();
+        for (int poll = 1; !order.isEmpty() && lead.isMoving(status, System.nanoTime()); poll++) {
             if (poll % POLLS_PER_LINE == 0) sayWaiting("the lead is moving to " + order.getFirst(), status);
             Thread.sleep(POLL_MILLIS);
             status = statusOf(client);
         }
         if (order.isEmpty()) say("The cluster lists no regions.");
+        else
+            LeadWatch.problem(status).ifPresent(problem -> say("Problem: " + problem));
         for (JsonNode region : status.path("regions")) {
             say("The region " + region.path("name").asString() + " leads " + region.path("shards_led").asInt()
                     + " shards. If it is lost now, " + RegionOptions.describeLoss(region) + ".");
         }
         status.path("problems").forEach(problem -> say("Problem: " + problem.asString()));
-    }
-
-    /** A node that is down is not waited for, and a shard that has no leader is changing hands. */
-    private static boolean isLeadMoving(JsonNode status) {
-        Set<JsonNode> down = nodesThatAre("down", status);
-        return status.path("shards").valueStream().anyMatch(shard -> {
-            JsonNode first = shard.path("goal").path(0);
-            return !down.contains(first) && !first.equals(shard.path("leader"));
-        });
     }
 
     @Command(name = "shards", description = "Raise the number of shards, and move slots to the new ones.")
@@ -442,7 +436,7 @@ public final class ClusterCommand {
                         && shard.path("replicas").valueStream().allMatch(up::contains));
     }
 
-    private static Set<JsonNode> nodesThatAre(String state, JsonNode status) {
+    static Set<JsonNode> nodesThatAre(String state, JsonNode status) {
         return status.path("nodes").valueStream().filter(node -> node.path("state").asString().equals(state))
                 .map(node -> node.path("id")).collect(Collectors.toSet());
     }
@@ -451,6 +445,7 @@ public final class ClusterCommand {
         List<Integer> absent = map.members().stream().filter(node -> node.state() == Member.State.JOINING)
                 .map(Member::id).toList();
         return (absent.isEmpty() ? "" : "the nodes " + absent + " have not joined; ")
+                + (map.relieved().isEmpty() ? "" : "the nodes " + map.relieved() + " keep their logs for the archive; ")
                 + map.placements().stream().filter(shard -> !shard.isSettled()).count() + " shards and "
                 + map.slotsToMove()
                 + " slots have yet to move";

@@ -73,7 +73,7 @@ public final class Absentees {
             for (Member seen : overdue) {
                 Member member = next.member(seen.id());
                 if (member.state() != seen.state() || !isWatched(next, member)) continue;
-                next = member.state() == State.ACTIVE ? next.dead(member.id()) : next.with(member.with(State.DRAINING));
+                next = member.state() == State.ACTIVE ? next.dead(member.id()) : next.with(member.with(State.REMOVED));
             }
             return next;
         }).thenCompose(_ -> DONE);

@@ -441,7 +441,7 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
         var next = new ArrayList<>(placements);
         next.addAll(Collections.nCopies(count - placements.size(), UNFOUNDED));
         return Planner.plan(with(members.stream()
-                .map(node -> isNew(count - 1) && isVacated(node) ? node.with(State.DRAINING) : node).toList(), next));
+                .map(node -> isNew(count - 1) && isVacated(node) ? node.with(State.REMOVED) : node).toList(), next));
     }
 
     public ClusterMap withArchive(@Nullable ArchiveSettings next) {
@@ -488,18 +488,29 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
     }
 
     /**
-     * This map as the next version, in which drained nodes have been removed. A removed node whose old replica has been forced
+     * This map as the next version, in which drained nodes have been removed, unless {@link Drains} does that. A removed node whose old replica has been forced
      * is drained again, even if its address has been given to a node that was then lost.
      */
     ClusterMap published() {
         Set<Integer> involved = placements.stream().flatMap(Placement::involved).collect(Collectors.toSet());
         List<Member> next = members.stream().map(member -> switch (member.state()) {
-            case DRAINING -> involved.contains(member.id()) ? member : member.with(State.REMOVED);
+            case DRAINING ->
+                involved.contains(member.id()) || drainsAwaitArchive() ? member : member.with(State.REMOVED);
             case REMOVED -> involved.contains(member.id()) ? member.with(State.DRAINING) : member;
             case JOINING, ACTIVE, DEAD -> member;
         }).toList();
         return new ClusterMap(format, cluster, version + 1, replicas, rules, genesis, slots, moving, next, placements,
                 archive, regions);
+    }
+
+    private boolean drainsAwaitArchive() {
+        return archive != null && clusterVersion() >= Gateway.VERSION_9;
+    }
+
+    /** The nodes that are being drained, and that no shard lists any more. */
+    public List<Integer> relieved() {
+        return members.stream().filter(node -> node.state() == State.DRAINING && !involves(node.id())).map(Member::id)
+                .toList();
     }
 
     /** This map at the start of an {@link Era}, or of the one after its own if a wrong clock has made that no earlier. */

@@ -142,7 +142,7 @@ public record JoinTokens(ClusterContext node) {
     private static ClusterMap withoutUnstarted(ClusterMap map, List<Integer> silent) {
         ClusterMap next = map;
         for (int node : silent) {
-            if (map.member(node).state() == State.JOINING) next = next.with(map.member(node).with(State.DRAINING));
+            if (map.member(node).state() == State.JOINING) next = next.with(map.member(node).with(State.REMOVED));
         }
         return next;
     }

@@ -26,6 +26,7 @@ import org.payledger.server.cluster.Absentees;
 import org.payledger.server.cluster.Census;
 import org.payledger.server.cluster.Chore;
 import org.payledger.server.cluster.ClusterContext;
+import org.payledger.server.cluster.Drains;
 import org.payledger.server.cluster.Era;
 import org.payledger.server.cluster.Finalization;
 import org.payledger.server.cluster.FullStop;
@@ -174,6 +175,9 @@ public final class Node {
             var absentees = new Absentees(cluster, this::leadsFirstShard);
             new Chore(loop, "watch the nodes that hold no replica", absentees.period(),
                     () -> stopping ? Chore.DONE : absentees.run());
+            var drains = new Drains(cluster, this::leadsFirstShard);
+            new Chore(loop, "remove the drained nodes", Drains.PERIOD,
+                    () -> stopping ? Chore.DONE : drains.run(census));
             var leadingRegion = new LeadingRegion(cluster, () -> hosts.all().stream().anyMatch(ShardHost::leads));
             new Chore(loop, "record the leading region", LeadingRegion.PERIOD,
                     () -> stopping ? Chore.DONE : leadingRegion.run(census));

@@ -14,6 +14,8 @@ import org.junit.jupiter.api.Test;
 import org.payledger.server.archive.ArchiveSettings;
 import org.payledger.server.archive.ClusterArchive;
 import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.cluster.Member;
+import org.payledger.server.cluster.Placement;
 import org.payledger.server.shipping.ArchiveChanges;
 
 /** The nodes use one archive, and keep their log until that one has it. */
@@ -72,6 +74,23 @@ final class ArchiveIdentityTest {
         assertCaughtUpWith(during);
         archive.cluster.demand("the end of the old replicas",
                 () -> Stream.of(0, 1, 2).allMatch(id -> archive.cluster.status(id, 0).isEmpty()));
+    }
+
+    @Test
+    void nodesThatAreSwitchedOffOnceTheyAreRemovedLeaveNoGap() throws IOException {
+        long during = moveTheShardDuringAnOutage();
+        removedNodes().forEach(script::kill);
+        archive.bucket.failing.clear();
+        archive.cluster.demand("the end of the drains", () -> removedNodes().size() == 3);
+        removedNodes().stream().filter(id -> archive.cluster.up(id) != null).forEach(script::kill);
+        assertCaughtUpWith(during);
+    }
+
+    @Test
+    void aDrainedNodeThatIsDownIsNotWaitedFor() {
+        moveTheShardDuringAnOutage();
+        script.kill(1);
+        archive.cluster.demand("its removal", () -> removedNodes().contains(1));
     }
 
     @Test
@@ -192,10 +211,16 @@ final class ArchiveIdentityTest {
         script.compareCopies();
         for (int id = 0; id < 3; id++)
             script.add(0, 3 + id, id);
-        archive.cluster.demand("the move", () -> archive.cluster.map().isSettled()
-                && archive.cluster.map().holdersOf(0).stream().allMatch(id -> id >= 3));
+        archive.cluster.demand("the move",
+                () -> archive.cluster.map().placements().stream().allMatch(Placement::isSettled)
+                        && archive.cluster.map().holdersOf(0).stream().allMatch(id -> id >= 3));
         script.runFor(20);
         return during;
+    }
+
+    private List<Integer> removedNodes() {
+        return archive.cluster.map().members().stream().filter(member -> member.state() == Member.State.REMOVED)
+                .map(Member::id).toList();
     }
 
     private SimulatedStore restartWithoutTheMount(int node) {
