@@ -49,7 +49,7 @@ sealed interface Step {
         var current = new Voters(map, voters, goal, self, answering.or(node -> node == self),
                 fitToLead.or(node -> node == self), uncompared);
         // Half of four voters are no majority, and a zone may hold that many, so this comes before all else.
-        Optional<Integer> surplus = current.surplusBeside(Stream.ofNullable(joining).filter(goal::contains));
+        Optional<Integer> surplus = current.surplusBeside(goal.stream().filter(node -> node.equals(joining)));
         if (surplus.filter(node -> node != self).isPresent()) return surplus.map(Remove::new);
         if (joining != null) {
             // A forced quorum has dropped it. The newcomer may be down, or may be a founder that waits for this one.

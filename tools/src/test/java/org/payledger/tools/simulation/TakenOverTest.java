@@ -181,7 +181,7 @@ final class TakenOverTest extends ArchivedShard {
 
         script.start(0, 1, 2);
 
-        assertThat(cluster.await(() -> !cluster.leadersOf(0).isEmpty(), Duration.ofSeconds(120))).as("a leader")
+        assertThat(cluster.await(() -> !cluster.leadersOf(0).isEmpty(), Duration.ofMinutes(2))).as("a leader")
                 .isTrue();
     }
 
