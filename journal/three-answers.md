@@ -23,7 +23,8 @@ Only a first election is exempt, and only that of a new cluster or a new shard. 
 | Compare the store's date with the shard's last entry | Not built. A wrong clock would decide |
 | **Each node notes which archives it has used** | Chosen. A store with no log counts only if every node of the shard says that it has used no other |
 
-A node notes an identity before it writes anything of the ledger there, and a follower notes that its leader has uploaded. So the evidence outlasts the disk of the only node that reached the archive. Earlier releases
+A node notes an identity before it writes anything of the ledger there, and a follower notes that its leader has uploaded. So the evidence outlasts the disk of the only node that reached the archive. A first build took any notice from the leader for an upload, and
+a seed waited for ever, since one also comes before the first chunk. Earlier releases
 keep no such notes, so below cluster version 9 the first option applies.
 
 What is left: the lost nodes all return with disks from before any of them reached the archive, and also to a wrong store. They cannot be told from a new cluster.

@@ -336,13 +336,11 @@ public final class Archiver implements AutoCloseable {
         ShardHost host = hosts.get(notice.shard());
         if (current == null || host == null || !current.settings.location().equals(notice.location()))
             return Notice.Answer.UNABLE;
-        Long before = shipped.put(notice.shard(), notice.shipped());
-        if (current.settings.identity() == null && notice.shipped() > 0 && (before == null || before == 0)) {
+        shipped.put(notice.shard(), notice.shipped());
+        if (current.settings.identity() == null && Boolean.TRUE.equals(notice.hasChunk())) {
             loop.offload(Loop.Workers.URGENT, () -> {
                 uses.noteUpload(notice.shard());
                 return true;
-            }).whenComplete((_, failure) -> {
-                if (failure != null) shipped.remove(notice.shard());
             });
         }
         return notice.wanted() == null ? Notice.Answer.UNABLE : archivist.answer(host, current, notice.wanted());

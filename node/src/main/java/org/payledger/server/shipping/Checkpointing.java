@@ -57,7 +57,7 @@ final class Checkpointing {
     CompletableFuture<Boolean> tell(Stretch stretch, long shipped, @Nullable List<Checkpoint.Name> checkpoints,
             Checkpoint.@Nullable Name spoiled, long nowMicros) {
         List<Integer> members = host.replica().status().members();
-        var plain = new Notice(host.number(), destination.settings.location(), shipped, null);
+        var plain = new Notice(host.number(), destination.settings.location(), shipped, null, checkpoints != null);
         for (int node : members)
             send(node, plain);
         Checkpoint.Name latest = checkpoints == null || checkpoints.isEmpty() ? null : checkpoints.getLast();
@@ -70,7 +70,7 @@ final class Checkpointing {
         }
         if (dueSince == null) dueSince = loop.nanoTime();
         var wanted = new Notice(plain.shard(), plain.location(), shipped,
-                new Notice.Wanted(stretch, shipped + 1));
+                new Notice.Wanted(stretch, shipped + 1), plain.hasChunk());
         return lastArchivist(stretch, latest).thenCompose(last -> {
             archivist = members.contains(last) ? last : network.self();
             int asked = archivist;

@@ -2,6 +2,7 @@ package org.payledger.server.shipping;
 
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Codec;
+import org.payledger.codec.Since;
 import org.payledger.server.archive.Stretch;
 
 /**
@@ -10,8 +11,10 @@ import org.payledger.server.archive.Stretch;
  * @param location as the leader's map has it
  * @param shipped the last index that the archive has, after which the replica should keep its log
  * @param wanted present only for the archivist, while a checkpoint is due
+ * @param hasChunk false while the archive's log is only about to begin after {@code shipped}
  */
-record Notice(int shard, String location, long shipped, @Nullable Wanted wanted) {
+record Notice(int shard, String location, long shipped, @Nullable Wanted wanted,
+        @Since(value = 9, ignorable = true) @Nullable Boolean hasChunk) {
     static final Codec<Notice> CODEC = Codec.of(Notice.class);
 
     /**
