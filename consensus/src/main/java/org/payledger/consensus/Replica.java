@@ -80,6 +80,12 @@ public interface Replica<A> {
     CompletableFuture<Void> addMember(int node);
 
     /**
+     * The same, for a node that takes a voter's place. Until one of the two is removed they share one vote, so the group outlives
+     * the loss of both as it would the loss of one.
+     */
+    CompletableFuture<Void> addSuccessor(int node, int predecessor);
+
+    /**
      * On the leader: removes another member. Does nothing if the node is not one. It fails while another change is being
      * committed, or if the rest have no quorum.
      */

@@ -75,7 +75,10 @@ final class Candidate implements Role {
      * voter that is away vouches for nothing.
      */
     private boolean hasSureMajority() {
-        Membership members = raft.log.members();
+        return raft.log.members().holdsOnBothSides(this::hasSureMajorityOf);
+    }
+
+    private boolean hasSureMajorityOf(Membership members) {
         long sure = granted.entrySet().stream().filter(vote -> vote.getValue().trust() == Trust.SURE
                 && members.voters().contains(vote.getKey()) && !members.deactivated().contains(vote.getKey())).count();
         return sure > members.voters().size() / 2;

@@ -150,6 +150,13 @@ public final class Leader implements Role {
         thrift.review(false);
     }
 
+    /** The members after the next step towards making a node a voter in another's place, which may be nobody's. */
+    public Membership promoting(int node, int leaving) {
+        return raft.settings.clusterVersion().getAsInt() >= Membership.VERSION_OF_JOINT
+                ? log.members().replacing(leaving, node)
+                : log.members().adding(node);
+    }
+
     /** Whether some members have a quorum of sure and active voters that answer, without one node's help. */
     public boolean hasQuorumWithout(Membership members, int absent) {
         return Quorum.isReached(members, node -> node != absent && members.isActive(node)

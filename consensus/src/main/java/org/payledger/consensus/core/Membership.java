@@ -2,6 +2,7 @@ package org.payledger.consensus.core;
 
 import java.util.List;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Codec;
@@ -13,9 +14,18 @@ import org.payledger.codec.Since;
  *
  * @param learners are sent the log, on their way into the voters or out of them
  * @param absent null while every voter is active
+ * @param joint null unless one voter is taking another's place
  */
 public record Membership(List<Integer> voters, List<Integer> learners,
-        @Since(Membership.VERSION_OF_STANDING) @Nullable Absent absent) {
+        @Since(Membership.VERSION_OF_STANDING) @Nullable Absent absent,
+        @Since(Membership.VERSION_OF_JOINT) @Nullable Joint joint) {
+    /** Two voters that share one place. Each quorum is one of the voters without the first, and of those without the second. */
+    public record Joint(int leaving, int heir) {
+        boolean includes(int node) {
+            return node == leaving || node == heir;
+        }
+    }
+
     /**
      * The voters that are not active.
      *
@@ -30,6 +40,8 @@ public record Membership(List<Integer> voters, List<Integer> learners,
 
     /** The cluster version from which voters may be deactivated. */
     static final int VERSION_OF_STANDING = 6;
+    /** The cluster version from which a voter is replaced by way of a {@link Joint}. */
+    static final int VERSION_OF_JOINT = 9;
     public static final Membership NONE = of(List.of());
     private static final Codec<Membership> CODEC = Codec.of(Membership.class);
 
@@ -40,7 +52,7 @@ public record Membership(List<Integer> voters, List<Integer> learners,
     }
 
     public static Membership of(List<Integer> voters) {
-        return new Membership(voters, List.of(), null);
+        return new Membership(voters, List.of(), null, null);
     }
 
     public static Membership decode(byte[] bytes) {
@@ -70,7 +82,12 @@ public record Membership(List<Integer> voters, List<Integer> learners,
 
     /** Whether the active voters could be a quorum by themselves. No change may end that. */
     boolean hasActiveMajority() {
-        return voters.size() - deactivated().size() > voters.size() / 2;
+        return holdsOnBothSides(side -> side.voters.size() - side.deactivated().size() > side.voters.size() / 2);
+    }
+
+    /** Tests these members, or in a joint those from before it and those from after it. */
+    boolean holdsOnBothSides(Predicate<Membership> test) {
+        return joint == null ? test.test(this) : test.test(removing(joint.heir)) && test.test(removing(joint.leaving));
     }
 
     /** Whether the voters that have been deactivated leave room for the loss of another. It is true if none has been. */
@@ -89,22 +106,36 @@ public record Membership(List<Integer> voters, List<Integer> learners,
         Standing present = standingOf(voter);
         if (!voters.contains(voter) || present == goal) return this;
         return new Membership(voters, learners,
-                absentWith(voter, present == Standing.DEACTIVATED ? goal : Standing.DEACTIVATED));
+                absentWith(voter, present == Standing.DEACTIVATED ? goal : Standing.DEACTIVATED), joint);
     }
 
     /** One step towards making a node a voter. It is a learner first. */
     public Membership adding(int node) {
         if (voters.contains(node)) return this;
-        return learners.contains(node)
-                ? new Membership(and(voters, node), except(learners, node), absent)
-                : new Membership(voters, and(learners, node), absent);
+        if (!learners.contains(node)) return new Membership(voters, and(learners, node), absent, joint);
+        return joint == null ? new Membership(and(voters, node), except(learners, node), absent, null) : disjoined();
+    }
+
+    /** The same, but the node shares a voter's place until one of the two is removed. */
+    Membership replacing(int leaving, int heir) {
+        Membership next = adding(heir);
+        boolean isPromoted = next.voters.size() > voters.size();
+        return isPromoted && voters.contains(leaving) && voters.size() % 2 == 1
+                ? new Membership(next.voters, next.learners, absent, new Joint(leaving, heir))
+                : next;
     }
 
     /** One step towards removing a node. A voter becomes a learner first, for the reason that {@link Quorum} gives. */
     public Membership removing(int node) {
-        return voters.contains(node)
-                ? new Membership(except(voters, node), and(learners, node), absentWith(node, Standing.ACTIVE))
-                : new Membership(voters, except(learners, node), absent);
+        if (!voters.contains(node)) return new Membership(voters, except(learners, node), absent, joint);
+        return joint == null || joint.includes(node)
+                ? new Membership(except(voters, node), and(learners, node), absentWith(node, Standing.ACTIVE), null)
+                : disjoined();
+    }
+
+    /** A joint's smallest quorum need not meet those of any other voters, so each of the two first gets a place of its own. */
+    private Membership disjoined() {
+        return new Membership(voters, learners, absent, null);
     }
 
     private Absent absentWith(int node, Standing standing) {

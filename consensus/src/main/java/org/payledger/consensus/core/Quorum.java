@@ -19,9 +19,13 @@ final class Quorum {
      * An even number of voters needs its learners as well. A learner is a voter just before or after, and may then have
      * committed an entry together with half of the others, who have all forgotten it.
      *
+     * <p>
+     * While one voter takes another's place, the rule must hold both for the old voters and for the new ones.
+     *
      * @param answer the trust of a node's answer, or null if it has given none that counts
      */
     static boolean isReached(Membership members, IntFunction<@Nullable Trust> answer) {
+        if (members.joint() != null) return members.holdsOnBothSides(side -> isReached(side, answer));
         int voters = members.voters().size();
         int answered = 0;
         int undamaged = 0;

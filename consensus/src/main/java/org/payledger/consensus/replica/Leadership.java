@@ -30,6 +30,7 @@ final class Leadership {
     private final RaftLog log;
     private final Map<Integer, CompletableFuture<Void>> joining = new TreeMap<>();
     private final Map<Integer, CompletableFuture<Void>> leaving = new TreeMap<>();
+    private final Map<Integer, Integer> predecessors = new TreeMap<>();
     /** When each of the joining nodes first had the log. */
     private final Map<Integer, Long> hadLogAt = new TreeMap<>();
     private @Nullable CompletableFuture<Void> handOver;
@@ -49,7 +50,9 @@ final class Leadership {
         return handOver;
     }
 
-    CompletableFuture<Void> add(int node) {
+    /** @param predecessor the voter whose place it takes, or {@link Raft#NOBODY} */
+    CompletableFuture<Void> add(int node, int predecessor) {
+        predecessors.put(node, predecessor);
         return joining.computeIfAbsent(node, _ -> new CompletableFuture<>()).copy();
     }
 
@@ -62,6 +65,7 @@ final class Leadership {
             // A change that cannot commit would block the group.
             if (!leader.hasQuorumWithout(rest, node)) return Jobs.refusal("the other members have no quorum");
             leader.changeMembers(rest);
+            if (rest.voters().contains(node)) return Jobs.refusal("the replacement of another voter has to end first");
         }
         return leaving.computeIfAbsent(node, _ -> new CompletableFuture<>()).copy();
     }
@@ -104,7 +108,7 @@ final class Leadership {
             hadLogAt.remove(node);
             leader.changeMembers(members.adding(node));
         } else if (leader.isCaughtUp(node)) {
-            Membership next = members.adding(node);
+            Membership next = leader.promoting(node, predecessors.getOrDefault(node, Raft.NOBODY));
             // Beside a dead voter every answer would need its confirmation, and so wait for its backlog.
             boolean ready = now - hadLogAt.computeIfAbsent(node, _ -> now) >= APPLYING_NANOS || leader.keepsPace(node);
             if (ready && leader.hasQuorumWithout(next, Raft.NOBODY)) leader.changeMembers(next);

@@ -19,6 +19,7 @@ import org.payledger.consensus.ReplicaStatus.Phase;
 import org.payledger.consensus.StateMachine;
 import org.payledger.consensus.core.Leader;
 import org.payledger.consensus.core.Lineage;
+import org.payledger.consensus.core.Raft;
 import org.payledger.consensus.core.Trust;
 import org.payledger.consensus.log.DiskFreshnessMarker;
 import org.payledger.consensus.replica.Halt.Remedy;
@@ -209,7 +210,12 @@ final class LocalReplica<A> implements Replica<A> {
 
     @Override
     public CompletableFuture<Void> addMember(int node) {
-        return asLeader(leadership -> leadership.add(node));
+        return asLeader(leadership -> leadership.add(node, Raft.NOBODY));
+    }
+
+    @Override
+    public CompletableFuture<Void> addSuccessor(int node, int predecessor) {
+        return asLeader(leadership -> leadership.add(node, predecessor));
     }
 
     @Override

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,23 +25,32 @@ class AdversaryTest {
     @ParameterizedTest
     @ValueSource(ints = {3, 5})
     void noScheduleBreaksAnInvariant(int voters) {
-        playSeeds(voters, false);
+        playSeeds(voters, _ -> {});
     }
 
     @ParameterizedTest
     @ValueSource(ints = {3, 5})
     void norDoesOneAtALaterClusterVersion(int voters) {
-        playSeeds(voters, true);
+        playSeeds(voters, adversary -> adversary.group.clusterVersion = 8);
     }
 
-    private static void playSeeds(int voters, boolean isLater) {
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void norDoesOneInWhichVotersAreReplaced(int voters) {
+        playSeeds(voters, adversary -> {
+            adversary.group.clusterVersion = Membership.VERSION_OF_JOINT;
+            adversary.replaces = true;
+        });
+    }
+
+    private static void playSeeds(int voters, Consumer<Adversary> setUp) {
         long first = Long.getLong("seed", 0);
         int seeds = Integer.getInteger("seeds", 500);
         long commits = 0;
         for (long seed = first; seed < first + seeds; seed++) {
             try {
                 var adversary = new Adversary(seed, voters);
-                if (isLater) adversary.group.clusterVersion = 8;
+                setUp.accept(adversary);
                 adversary.group.busy = seed % 4 == 0;
                 commits += adversary.play();
             } catch (AssertionError | RuntimeException e) {
@@ -60,6 +70,7 @@ class AdversaryTest {
         private final List<ScriptedGroup.Letter> held = new ArrayList<>();
         private final Map<Integer, List<ScriptedGroup.Image>> copies = new TreeMap<>();
         private final Set<Integer> forgetful = new TreeSet<>();
+        private boolean replaces;
 
         Adversary(long seed, int voters) {
             this.voters = voters;
@@ -108,6 +119,11 @@ class AdversaryTest {
             }
             int node = leaders[random.nextInt(leaders.length)];
             int other = random.nextInt(nodes);
+            if (replaces && changesMembers && group.serves(node) && random.nextBoolean()) {
+                group.act(node, leader -> replace(leader, node, other));
+                exchange(node);
+                return;
+            }
             switch (group.serves(node) ? random.nextInt(deactivates ? 12 : 6) : 0) {
                 case 0 -> group.tick(node, 1);
                 case 1, 2 -> propose(node);
@@ -132,6 +148,19 @@ class AdversaryTest {
                     && next.hasActiveMajority()) {
                 leader.changeMembers(next);
             }
+        }
+
+        /** Takes the next step of a replacement, which ends with the removal of either of its two voters. */
+        private void replace(Leader leader, int self, int other) {
+            Membership members = group.raft(self).log.members();
+            Membership.Joint joint = members.joint();
+            int spare = IntStream.range(0, nodes).filter(node -> !members.voters().contains(node)).findFirst()
+                    .orElse(other);
+            Membership next = joint == null
+                    ? leader.promoting(spare, other)
+                    : members.removing(random.nextInt(4) == 0 ? joint.heir() : joint.leaving());
+            if (leader.mayChangeMembers() && next.voters().contains(self) && next.hasActiveMajority())
+                leader.changeMembers(next);
         }
 
         private void move(Leader leader, int self, int other) {

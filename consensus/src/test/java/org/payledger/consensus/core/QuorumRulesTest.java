@@ -228,6 +228,30 @@ class QuorumRulesTest {
     }
 
     @Test
+    void aVoterAndItsSuccessorShareOneVote() {
+        Membership joint = Membership.of(List.of(A, B, C)).adding(D).replacing(A, D);
+        assertThat(Membership.decode(joint.encode())).isEqualTo(joint);
+        assertThat(isQuorum(joint, B, C)).isTrue();
+        assertThat(isQuorum(joint, A, D, B)).isTrue();
+        assertThat(isQuorum(joint, A, B)).isFalse();
+        assertThat(isQuorum(joint, D, B)).isFalse();
+        assertThat(isQuorum(joint, A, D)).isFalse();
+        assertThat(joint.removing(A)).isEqualTo(Membership.of(List.of(B, C, D)).adding(A));
+    }
+
+    /** Without B, A and D would be a quorum, and so would B and C under a leader that had not heard of that. */
+    @Test
+    void theyGetAVoteEachBeforeAnyOtherVoterChanges() {
+        Membership joint = Membership.of(List.of(A, B, C)).adding(D).replacing(A, D);
+        assertThat(joint.removing(B)).isEqualTo(Membership.of(List.of(A, B, C, D)));
+        assertThat(joint.adding(E).adding(E)).isEqualTo(Membership.of(List.of(A, B, C, D)).adding(E));
+    }
+
+    private static boolean isQuorum(Membership members, Integer... nodes) {
+        return Quorum.isReached(members, node -> List.of(nodes).contains(node) ? Trust.SURE : null);
+    }
+
+    @Test
     void membersChangeOneAtATimeAndOnlyAfterACommitInTheTerm() {
         ScriptedGroup group = new ScriptedGroup(1, 3, 4, false);
         assertThat(group.elect(A, B)).isTrue();

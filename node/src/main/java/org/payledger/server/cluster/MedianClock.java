@@ -122,7 +122,9 @@ public final class MedianClock {
     public OptionalLong microsFor(ClusterMap map, int shard, List<Integer> voters, boolean forced) {
         if (shard >= map.placements().size()) return OptionalLong.empty();
         Placement placement = map.placements().get(shard);
-        int majority = voters.size() / 2 + 1;
+        // A voter and its successor may share one vote, and then the others must be able to go on without both.
+        int places = map.replicas() > 1 && voters.size() == map.replicas() + 1 ? map.replicas() : voters.size();
+        int majority = places / 2 + 1;
         if (voters.size() >= map.replicas()) return microsAmong(voters, majority);
         boolean young = !forced && placement.members().size() < map.replicas();
         List<Integer> nodes = Stream.concat(voters.stream(), placement.involved()).distinct().toList();

@@ -228,7 +228,7 @@ final class ShardReconciler {
     private CompletableFuture<Void> take(Step step, Placement from) {
         LOG.info("Shard {}: {}", shard, step);
         return switch (step) {
-            case Step.Add add -> begin(add);
+            case Step.Add add -> begin(add, from.goal());
             case Step.Remove(int other) -> replica.removeMember(other);
             case Step.HandOver _ -> DONE;
             case Step.Publish(Placement to) -> dismissLearners(from, to).thenCompose(_ -> node.register()
@@ -240,9 +240,13 @@ final class ShardReconciler {
     }
 
     /** A copy may take hours or never end, and meanwhile its node may be drained, so no round waits for it. */
-    private CompletableFuture<Void> begin(Step.Add add) {
+    private CompletableFuture<Void> begin(Step.Add add, List<Integer> wanted) {
         adding = add;
-        replica.addMember(add.node()).whenCompleteAsync((_, failure) -> {
+        var voters = new Voters(node.map(), replica.status().members(), wanted, node.self(), node.gossip()::isAnswering,
+                other -> node.gossip().isFitToLead(other, shard), this::isUncompared);
+        CompletableFuture<Void> added = voters.predecessorOf(add.node()).filter(_ -> node.map().replicas() > 1)
+                .map(old -> replica.addSuccessor(add.node(), old)).orElseGet(() -> replica.addMember(add.node()));
+        added.whenCompleteAsync((_, failure) -> {
             if (add.equals(adding)) adding = null;
             if (failure == null) {
                 removePredecessorOf(add.node());

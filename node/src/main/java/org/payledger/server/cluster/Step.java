@@ -46,8 +46,7 @@ sealed interface Step {
         }
         boolean keepsZones = ZoneSpread.majorityAmong(map, goal).isEmpty()
                 && ZoneSpread.majorityAmong(map, voters).isEmpty();
-        var current = new Voters(map, voters, goal, self, answering.or(node -> node == self),
-                fitToLead.or(node -> node == self), uncompared);
+        var current = new Voters(map, voters, goal, self, answering, fitToLead, uncompared);
         // Half of four voters are no majority, and a zone may hold that many, so this comes before all else.
         Optional<Integer> surplus = current.surplusBeside(goal.stream().filter(node -> node.equals(joining)));
         if (surplus.filter(node -> node != self).isPresent()) return surplus.map(Remove::new);

@@ -10,12 +10,17 @@ import java.util.stream.Stream;
  * A shard's voters as its leader sees them, and who may join or leave them. No change gives a zone a majority, or lets a zone's
  * loss stop a shard that would have outlived it, unless the goal itself does.
  *
- * @param answering whether a node answers pings, as the leader does
- * @param fit whether a node's replica has caught up, as the leader's has
+ * @param answering whether a node answers pings, which the leader is taken to do
+ * @param fit whether a node's replica has caught up, which the leader's is taken to have
  * @param uncompared whether a voter is a copy of another, and so confirms none of its answers yet
  */
 record Voters(ClusterMap map, List<Integer> nodes, List<Integer> goal, int leader, IntPredicate answering,
         IntPredicate fit, IntPredicate uncompared) {
+    Voters {
+        answering = answering.or(node -> node == leader);
+        fit = fit.or(node -> node == leader);
+    }
+
     /** Whether a node may start to vote. This does not depend on anyone's health, so it holds for the length of a copy. */
     boolean mayPromote(int node) {
         return givesNoMajority(with(node));
@@ -47,6 +52,12 @@ record Voters(ClusterMap map, List<Integer> nodes, List<Integer> goal, int leade
                 .min(Comparator.<Integer, Boolean>comparing(answering::test)
                         .thenComparingLong(node -> -zoneMates(node).count()).thenComparing(fit::test)
                         .thenComparing(node -> node == leader));
+    }
+
+    /** The voter of its own zone that a newcomer will replace, if any. */
+    Optional<Integer> predecessorOf(int node) {
+        List<Integer> leaving = zoneMates(node).filter(mate -> !goal.contains(mate)).toList();
+        return with(node).surplus().filter(leaving::contains).or(() -> leaving.stream().findFirst());
     }
 
     /** The voters once a node has been copied to and promoted. */

@@ -292,6 +292,11 @@ class ShardHostTest {
         }
 
         @Override
+        public CompletableFuture<Void> addSuccessor(int node, int predecessor) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
         public CompletableFuture<Void> addMember(int node) {
             throw new UnsupportedOperationException();
         }
