@@ -126,6 +126,30 @@ final class UnrecordedArchiveTest {
         }
     }
 
+    /** A leader that has dropped the start of its log tells the replicas where the archive's will begin, before it has any chunk. */
+    @Test
+    void soDoesOneThatStopsJustBeforeItsFirstChunk() {
+        try (var script = new Script(1)) {
+            Cluster cluster = script.cluster;
+            for (int checkpoints = 0; checkpoints < 4; checkpoints++) {
+                script.runFor(4);
+                cluster.running().forEach(node -> node.hosts().forEach(host -> host.replica().checkpoint()));
+            }
+            script.change(0, map -> map.withArchive(Bucket.SETTINGS));
+            assertThat(cluster.scheduler.runUntil(() -> !cluster.bucket.store.objects.isEmpty(), Duration.ofSeconds(5)))
+                    .isTrue();
+            cluster.scheduler.runFor(Duration.ofMillis(300));
+            assertThat(cluster.bucket.store.chunks()).isEmpty();
+            assertThat(requireNonNull(cluster.map().archive()).identity()).isNull();
+            cluster.ids().forEach(id -> cluster.machine(id).losePower());
+
+            script.start(0, 1, 2);
+
+            assertThat(cluster.await(() -> !cluster.leadersOf(0).isEmpty(), Duration.ofSeconds(30))).as("a leader")
+                    .isTrue();
+        }
+    }
+
     @Test
     void aNewClusterDoesNotWaitForAnArchiveThatItHasYetToBegin() {
         var simulation = new Simulation(1);
