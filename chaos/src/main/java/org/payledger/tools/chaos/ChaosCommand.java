@@ -15,10 +15,10 @@ import org.payledger.tools.chaos.fault.ArchiveFaults;
 import org.payledger.tools.chaos.fault.Fault;
 import org.payledger.tools.chaos.fault.Nemesis;
 import org.payledger.tools.chaos.fault.Testbed;
-import org.payledger.tools.chaos.load.Acquirers;
 import org.payledger.tools.chaos.load.Clients;
 import org.payledger.tools.chaos.load.EventList;
 import org.payledger.tools.chaos.load.Health;
+import org.payledger.tools.chaos.load.PayoutTermsStory;
 import org.payledger.tools.chaos.load.Population;
 import org.payledger.tools.chaos.load.Recorder;
 import org.payledger.tools.chaos.scenario.ArchiveTrial;
@@ -56,7 +56,7 @@ public final class ChaosCommand implements Callable<Integer> {
     private @Nullable List<Fault> faults;
 
     @Option(names = "--seed", description = "Decides the faults and the traffic, but not how they interleave. Default: random", showDefaultValue = Visibility.NEVER)
-    private long seed = Acquirers.FIRST_SEED_WITH_HELD_CHARGES + new SplittableRandom().nextInt(Integer.MAX_VALUE);
+    private long seed = PayoutTermsStory.FIRST_SEED + new SplittableRandom().nextInt(Integer.MAX_VALUE);
 
     @Option(names = "--rate", description = "Payments a second in the standard mix.")
     private int rate = 1000;

@@ -75,10 +75,11 @@ final class Trial {
             endure(ordeal);
             end = recorder.now();
             say("settling unknown outcomes");
-            clients.settle(PATIENCE);
-            health.await(PATIENCE);
+            var overtime = new Overtime(PATIENCE, this::gaveUp);
+            overtime.await(clients::settle);
+            overtime.await(health::await);
             say("waiting for healing");
-            clients.awaitHealing(PATIENCE);
+            overtime.await(clients::awaitHealing);
             say("replaying every key and reading everything back");
             feed = clients.readBack(PATIENCE);
             say("verifying every replica");
