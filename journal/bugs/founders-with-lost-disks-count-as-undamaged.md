@@ -17,3 +17,7 @@ leave two damaged replicas, and a new cluster would need a forced quorum.
 **Cost.** No format changes. If a shard is added and one founder starts late and unsure, it is called damaged until it has caught up.
 
 **Test.** `SecondFoundingTest`.
+
+**A gap in the fix.** A second tester, a model, lost 20 of 20 payments with a third replica that was only paused. It woke and answered the entries that had waited for it. Its
+old leader took the term from that answer, and so no longer looked like an unused founder. Now every message but those of a first election shows that there has been a leader
+(`SecondFoundingTest.theyWaitThoughTheThirdWasOnlyPaused`).

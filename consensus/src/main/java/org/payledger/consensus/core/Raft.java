@@ -430,9 +430,11 @@ public final class Raft {
         return term <= 1 && trust() == Trust.UNSURE && log.last().isFounding();
     }
 
+    /** Only a first election does without one. An answer to entries shows that this very node has led. */
     private static boolean showsALeader(Message message) {
-        return message instanceof Message.Append || message instanceof Message.Offer
-                || (message instanceof Message.VoteRequest request && !request.last().isFounding());
+        return message instanceof Message.VoteRequest request
+                ? !request.last().isFounding()
+                : !(message instanceof Message.Vote);
     }
 
     private boolean hasSoleVoter() {

@@ -7,7 +7,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.payledger.consensus.core.Lineage;
 import org.payledger.consensus.core.Message;
+import org.payledger.consensus.core.Trust;
+import org.payledger.consensus.core.Voice;
 
 /** Founders that have lost their disks, and are given their first records again. */
 class SecondFoundingTest {
@@ -30,6 +33,28 @@ class SecondFoundingTest {
         group.awaitProblem(0, "its disk has lost writes");
         group.losePower(IntStream.range(0, size).toArray());
         group.startAll();
+        group.assertNoLeader();
+    }
+
+    /** It first answers the entries that have waited for it, and so tells its old leader a term. */
+    @Test
+    void theyWaitThoughTheThirdWasOnlyPaused() {
+        Group group = Group.started(3);
+        int paused = group.followers().getFirst();
+        int leader = group.leader();
+        int[] losers = {leader, group.followers().getLast()};
+        long term = requireNonNull(group.raft(paused)).term();
+        var lateAnswer = new Message.Ack(term, 1, new Voice(Trust.SURE, 1), 0);
+        group.node(paused).process().pause();
+        group.write(20);
+        foundAgain(group, losers);
+        group.startAll();
+        group.await("its replica", () -> group.raft(leader) != null);
+        group.node(leader).loop().execute(
+                () -> group.node(leader).replica().peers.receive(paused, Wire.Packet.of(Lineage.FIRST, lateAnswer)));
+        group.runFor(100);
+        group.node(paused).process().resume();
+
         group.assertNoLeader();
     }
 
