@@ -40,7 +40,7 @@ host's, which logs an entry every second, so `Batch` passes it to the shard. The
 | Only what stopwatches saw, as for keys | Every restart would put each release off past midnight, for up to 180 days. A daily payout job would miss a day |
 | Do not follow a leap until it is confirmed | A time daemon with a wrong source, the likeliest cause, would confirm it |
 | Take all leaps off today's date | A reserve of 90 days would delay sales from after the leap too, for 90 days |
-| **Leave out the leaps that a stopwatch ran through, for the delay and the reserve apart** | Chosen |
+| **Leave out the leaps that a stopwatch ran through, for the delay and the reserve apart** | Built, and [taken out](bugs/fast-clocks-release-withheld-sales.md) until the model can judge it exactly |
 
 Such a leap is false whichever way the clocks were wrong. A stop's length cannot be checked from inside, and a long one already waits
 for a daemon or an operator. Leaps of up to ten minutes count, as they do across a stop. Clocks that are fast from the start move
@@ -52,10 +52,3 @@ The payout must tell a real rival from a late attempt at a debit that has been a
 three late attempts would shrink a payout again. The time that the rival's gateway had seen is not enough either, since a shard with
 a faster clock may have given it before the payout began. The time of the shard that found the debit undecided is exact: the payout's
 first sweep wrote to that shard, so a later time there is later in fact.
-
-## The model had to learn the new rule
-
-`TermsCheck` aged sales by ledger days, so it demanded the early release, and 2 of 300 seeds of bare shards accused the fix. It is
-unchanged wherever ledger time has not outrun the clients' own. Where it has, and the simulation knows that no leap came with a stop,
-it demands real ages exactly. Otherwise it cannot tell which shard took which leap for a stop, and accepts an age between the two.
-That also holds beyond 198 days, since a shard keeps only 200 days of sales, and such a leap can still release the older ones.

@@ -122,10 +122,6 @@ public final class Shard {
         leaveFor(time);
         if (followsStop && (hadVersion7 || state.header.follows(RuleVersion.V0_8))) state.holds.noteStop(time);
         state.holds.enter(stopwatch, time);
-        state.postings.withholding.falseTime.enter(
-                followsStop || state.journal.lastPosition() == 0 ? null : state.header.ageing.seenUntil(stopwatch),
-                time,
-                state.jumps.dates().lagAt(time), state.holds.stops.barsWrites(state.jumps.dates().lagAt(time)));
         state.header.ageing.enter(stopwatch, state.header.clock, time);
         arriveAt(time);
         if (justForced) state.fences.fenceEveryReservation();
@@ -165,7 +161,6 @@ public final class Shard {
             leaveFor(stamp + 1);
             state.holds.stops.noteFirstTime(state.jumps.dates().lagAt(stamp + 1));
             state.holds.follow(stamp + 1);
-            state.postings.withholding.falseTime.follow(stamp + 1);
             state.header.ageing.follow(state.header.clock, stamp + 1);
             arriveAt(stamp + 1);
         }

@@ -13,7 +13,6 @@ import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.ShortRecords;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Frames;
-import org.payledger.ledger.protocol.UncheckedStop;
 import org.payledger.ledger.protocol.flat.FrameCheck;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.shard.state.RuleVersion;
@@ -38,8 +37,6 @@ final class BareShard {
     boolean reachable = true;
     /** How far the date is wrong on all of its replicas. */
     long jumpMicros;
-    /** Whether its date or its time was ever far ahead in the first entry after a stop. */
-    boolean leaptAcrossAStop;
 
     private final Function<Store, Shard> opener;
     private final Scheduler scheduler;
@@ -138,11 +135,7 @@ final class BareShard {
         log.add(entry);
         store.bytes = 0;
         store.changes = 0;
-        long before = leader.clock();
-        boolean followsStop = log.size() > 1 && log.get(log.size() - 2).stopwatch.run() != run;
         List<byte[]> replies = apply(leader, entry, true);
-        leaptAcrossAStop |= followsStop
-                && Math.max(entry.date, leader.clock()) - before > UncheckedStop.LONG_LEAP_MICROS;
         if (store.bytes > BYTES_FOR_ENTRY) weigh(entry);
         for (int i = 0; i < replies.size(); i++)
             batch.get(i).reply.accept(replies.get(i));

@@ -129,7 +129,7 @@ final class BareShards implements SimulatedLedger {
         LongFunction<Duration> time = micros -> Collections
                 .min(List.of(Duration.of(micros, ChronoUnit.MICROS), LONGEST_SETTING));
         return new Rules(time.apply(rules.windowMicros()), time.apply(rules.retentionMicros()),
-                time.apply(rules.pendingMicros()), allowance, hiddenStops, false, false, Rules.Leaps.UNKNOWN);
+                time.apply(rules.pendingMicros()), allowance, hiddenStops, false, false);
     }
 
     Gateway anyGateway() {
@@ -199,8 +199,7 @@ final class BareShards implements SimulatedLedger {
 
     @Override
     public Rules rules() {
-        Rules rules = rulesOf(plan.rules(), plan.allowance(), List.of()).asFinalized();
-        return shards.stream().anyMatch(shard -> shard.leaptAcrossAStop) ? rules : rules.with(Rules.Leaps.WATCHED);
+        return rulesOf(plan.rules(), plan.allowance(), List.of()).asFinalized();
     }
 
     @Override

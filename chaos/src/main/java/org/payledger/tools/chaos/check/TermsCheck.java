@@ -1,7 +1,5 @@
 package org.payledger.tools.chaos.check;
 
-import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -20,22 +18,17 @@ import org.payledger.tools.chaos.check.Journal.Commit;
 import org.payledger.tools.chaos.check.Outcomes.Outcome;
 import org.payledger.tools.chaos.history.Exchange;
 import org.payledger.tools.chaos.history.Operation;
-import org.payledger.tools.chaos.history.Rules.Leaps;
 import org.payledger.tools.chaos.history.Views;
 import org.payledger.tools.chaos.history.Views.PayoutTerms;
 import org.payledger.tools.chaos.history.Window;
 
 /**
  * Payout terms, from the feed alone. The times of the records before and after a request tell on which days it can
- * have been decided. Once ledger time has outrun the clients' own, {@link Leaps} says which of the two ages a sale. Sums are in ten-thousandths of a unit.
+ * have been decided. Sums are in ten-thousandths of a unit.
  */
 final class TermsCheck {
     private static final long WHOLE = 10_000;
     private static final PayoutTerms NONE = new PayoutTerms(0, 0, 0);
-
-    private static final Duration LONG_LEAP = Duration.ofMinutes(10);
-    /** A shard forgets the sales that are older than its latest by more of the ledger's days than this. */
-    private static final long KEPT_DAYS = 199;
 
     /** Terms that were set within a window, on a ledger day. */
     private record Update(PayoutTerms terms, Window window, long day) {}
@@ -73,7 +66,6 @@ final class TermsCheck {
     private final Books books;
     private final Outcomes outcomes;
     private final Findings findings;
-    private final Leaps leaps;
     private final Map<String, List<Update>> updates = new HashMap<>();
     /** After each step of an account that has had terms. */
     private final IdentityHashMap<Step, Sales> sales = new IdentityHashMap<>();
@@ -83,12 +75,6 @@ final class TermsCheck {
         this.books = books;
         this.outcomes = outcomes;
         this.findings = findings;
-        Duration lead = journal.partitions().stream().flatMap(List::stream)
-                .map(commit -> Duration.between(realTime(commit.window().end(), Window::start),
-                        commit.transaction().time()))
-                .max(Comparator.naturalOrder()).orElse(Duration.ZERO);
-        Leaps known = lead.compareTo(LONG_LEAP) <= 0 ? Leaps.NONE : outcomes.rules.leaps();
-        leaps = known == Leaps.WATCHED && lead.toDays() >= KEPT_DAYS - 1 ? Leaps.UNKNOWN : known;
         for (Commit commit : journal.commits()) {
             if (commit.cause() instanceof Operation.SetTerms set) {
                 updates.computeIfAbsent(set.account(), _ -> new ArrayList<>())
@@ -129,21 +115,11 @@ final class TermsCheck {
                                 .contains(shown.available() - outcomes.creditLimit(account)),
                 () -> "wrong available or payable: " + exchange);
         findings.expect(Promise.TERMS, rules(account, window).stream().anyMatch(rule -> {
-            if (leaps == Leaps.UNKNOWN) return isBetween(shown, account, window, rule, realRule(rule.terms(), window));
             Possible reserved = during(account, window, days -> rule.withheld(days) - WHOLE * rule.delayed(days));
             return during(account, window, rule::delayed).contains(shown.delayed())
                     && Math.ceilDiv(reserved.least(), WHOLE) <= shown.reserved()
                     && shown.reserved() <= Math.ceilDiv(reserved.most(), WHOLE);
         }), () -> "its sales give no such delayed and reserved: " + exchange);
-    }
-
-    /** Whether no less is withheld than by one rule, and no more than by another. */
-    private boolean isBetween(Views.Payable shown, String account, Window window, Rule least, Rule most) {
-        long withheld = shown.delayed() + shown.reserved();
-        return during(account, window, least::delayed).least() <= shown.delayed()
-                && shown.delayed() <= during(account, window, most::delayed).most()
-                && Math.ceilDiv(during(account, window, least::withheld).least(), WHOLE) <= withheld
-                && withheld <= Math.ceilDiv(during(account, window, most::withheld).most(), WHOLE);
     }
 
     /** The values that a sum of an account's sales can have had. */
@@ -175,9 +151,7 @@ final class TermsCheck {
             long end = last.window().end();
             List<Debit> answered = debits.stream().filter(debit -> debit.window().end() <= end).toList();
             var race = new Window(startOfRace(last, debits), end);
-            long today = leaps == Leaps.WATCHED
-                    ? dayOf(realTime(end, Window::start))
-                    : answered.stream().mapToLong(Debit::day).max().orElseThrow();
+            long today = answered.stream().mapToLong(Debit::day).max().orElseThrow();
             long most = termsDuring(account, race).stream()
                     .mapToLong(terms -> mostPayable(changes, race, new Rule(terms, today))).max().orElseThrow();
             long excess = answered.stream().mapToLong(Debit::amount).sum() - outcomes.creditLimit(account)
@@ -244,28 +218,8 @@ final class TermsCheck {
         return sales.getOrDefault(step, Sales.NONE);
     }
 
-    private List<Rule> rules(String account, Window window) {
-        Stream<Rule> real = termsDuring(account, window).stream().map(terms -> realRule(terms, window));
-        return switch (leaps) {
-            case NONE -> rulesOfLedgerDays(account, window);
-            case WATCHED -> real.toList();
-            case UNKNOWN -> Stream.concat(rulesOfLedgerDays(account, window).stream(), real).toList();
-        };
-    }
-
-    private Rule realRule(PayoutTerms terms, Window window) {
-        return new Rule(terms, dayOf(realTime(window.start(), Window::end)));
-    }
-
-    /** One of the clients' times, as counted from the first record, which is taken to have been made at an edge of its window. */
-    private Instant realTime(long nanos, ToLongFunction<Window> edge) {
-        Commit first = journal.partitions().stream().flatMap(commits -> commits.stream().limit(1))
-                .min(Comparator.comparing(commit -> commit.transaction().time())).orElseThrow();
-        return first.transaction().time().plusNanos(nanos).minusNanos(edge.applyAsLong(first.window()));
-    }
-
     /** Each of the terms that may have held within a window, on each day that makes a difference and that it can have been. */
-    private List<Rule> rulesOfLedgerDays(String account, Window window) {
+    private List<Rule> rules(String account, Window window) {
         List<Update> sequence = updates.getOrDefault(account, List.of());
         long first = sequence.stream().filter(update -> update.window().before(window)).mapToLong(Update::day)
                 .reduce(earliestDay(window), Math::max);
@@ -305,10 +259,6 @@ final class TermsCheck {
     }
 
     private static long dayOf(Commit commit) {
-        return dayOf(commit.transaction().time());
-    }
-
-    private static long dayOf(Instant time) {
-        return TimeUnit.SECONDS.toDays(time.getEpochSecond());
+        return TimeUnit.SECONDS.toDays(commit.transaction().time().getEpochSecond());
     }
 }

@@ -13,30 +13,16 @@ import java.util.List;
  * @param upgrades whether it is known to have taken them up meanwhile
  */
 public record Rules(Duration window, Duration retention, Duration pending, Duration allowance,
-        List<HiddenStop> hiddenStops, boolean finalized, boolean upgrades, Leaps leaps) {
-    /** What is known of the long leaps by which ledger time may have outrun the clients' own. */
-    public enum Leaps {
-        /** There is none, so the ledger's days age a sale. */
-        NONE,
-        /** None came with a stop, so only real days do. */
-        WATCHED,
-        /** Some may have been taken for stops, so a sale's age is between the two. */
-        UNKNOWN
-    }
-
+        List<HiddenStop> hiddenStops, boolean finalized, boolean upgrades) {
     public static final Rules DEFAULTS = new Rules(Duration.ofDays(1), Duration.ofDays(30), Duration.ofDays(1),
-            Duration.ofHours(1), List.of(), false, false, Leaps.NONE);
-
-    public Rules with(Leaps known) {
-        return new Rules(window, retention, pending, allowance, hiddenStops, finalized, upgrades, known);
-    }
+            Duration.ofHours(1), List.of(), false, false);
 
     public Rules asFinalized() {
-        return new Rules(window, retention, pending, allowance, hiddenStops, true, false, leaps);
+        return new Rules(window, retention, pending, allowance, hiddenStops, true, false);
     }
 
     public Rules asUpgrading() {
-        return new Rules(window, retention, pending, allowance, hiddenStops, false, true, leaps);
+        return new Rules(window, retention, pending, allowance, hiddenStops, false, true);
     }
 
     /** Whether the window can have passed between two of the clients' times. */
