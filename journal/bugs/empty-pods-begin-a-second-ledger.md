@@ -13,3 +13,7 @@ opens an hour only in the run that takes the records. [The design](../belonging.
 **Cost.** Installing has one more step, and takes up to a minute longer.
 
 **Tests.** `PodFilesTest.aFounderDoesNotRunWhileItsFirstRecordsCouldBeUsedAgain`, `PodFilesTest.aRunThatFindsNoValuesOpensNoSecondHour` and `KubernetesTest`.
+
+**A bug of the fix.** A second tester, a model, lost a pod's volume during an import. The first records had been deleted, so the pod could never take part again, and the
+import could not finish. An import's records found only what the archive says has never run, so its pods no longer wait for their deletion, and the guide keeps them until
+the cut-over (`PodFilesTest.anImportKeepsItsFirstRecordsForAPodThatLosesItsVolume`).

@@ -6,7 +6,10 @@
 
 **Cause.** Only the first archive could tell it that the import had finished.
 
-**Fix.** While the archive shows no end, the node asks its peers' `/health` every 5 s. Once another holder of each of its shards is ready, it leaves the import, and catches up as any node with an old disk does. It founds nothing on that evidence.
+**Fix.** While the archive shows no end, the node reads its peers' metrics every 5 s. Once another holder of each of its shards has a leader for it, it leaves the import, and catches up as any node with an old disk does. It founds nothing on that evidence.
+
+**A bug of the fix.** It first asked for `/health`, which passes once shard 0 has a leader. A second tester, a model, restarted two founders of another shard during an outage of the archive.
+They left the import, and their shard could never start.
 
 **Test.** `CutOverTest.aNodeFromBeforeTheCutOverStopsWaitingOnceItsPeersServeThoughTheArchiveIsGone`.
 

@@ -9,3 +9,5 @@
   holds up no other. A node's loops together queue about a quarter of the heap, which also bounds followers that catch up from the log.
 - **Tests.** `CopyBudgetTest`. The simulation of replicas has one group, so the crash itself was repeated only on real nodes.
 - **Cost.** A node with many replicas has at most 32 MiB in flight over all of them, which is 320 MB a second at a round trip of 100 ms.
+- **A bug of the fix.** A second tester, a model, put one follower behind a slow link. Its links then took all of the smaller budget, and payments got 429 for the
+  healthy follower's sake. Half of a loop's `SendBudget` is now kept for links that hold little (`SendBudgetTest`).

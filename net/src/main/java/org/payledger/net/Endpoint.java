@@ -22,11 +22,6 @@ final class Endpoint {
     private static final int BULK_BYTES = 256 << 10;
     private static final long WARNING_MILLIS = 1_000;
     private static final long WARNING_GAP_NANOS = MILLISECONDS.toNanos(WARNING_MILLIS);
-    /** All loops together queue about a quarter of the heap at most, and each between these sizes. */
-    private static final long LEAST_UNSENT_BYTES = 16L << 20;
-    private static final long MOST_UNSENT_BYTES = 128L << 20;
-    /** A link may always queue this much, so that others' backlogs cannot crowd out its heartbeats. */
-    private static final int ASSURED_BYTES = 64 << 10;
     private static final int UNPACED_PEERS = 4;
 
     private final Mesh mesh;
@@ -40,14 +35,12 @@ final class Endpoint {
     private final Headroom headroom;
     private final boolean packetsAreDear;
     private int peers;
-    private final long mostUnsentBytes;
-    private long unsentBytes;
+    final SendBudget budget;
     private long nextWarningNanos;
     private boolean ticking;
 
     Endpoint(Mesh mesh, int index, int loops, Loop loop, long firstId, Duration perPacket) {
-        mostUnsentBytes = Math.clamp(Runtime.getRuntime().maxMemory() / 4 / loops, LEAST_UNSENT_BYTES,
-                MOST_UNSENT_BYTES);
+        budget = new SendBudget(Runtime.getRuntime().maxMemory(), loops);
         this.mesh = mesh;
         this.index = index;
         this.loop = loop;
@@ -169,17 +162,6 @@ final class Endpoint {
 
     void complain(int node, @Nullable Throwable cause) {
         mesh.complaints().about("node " + node, cause, loop.nanoTime());
-    }
-
-    /** Counts bytes that a link wants to queue, unless the loop holds too many. */
-    boolean reserve(int bytes, long queuedOnLink) {
-        if (unsentBytes >= mostUnsentBytes && queuedOnLink + bytes > ASSURED_BYTES) return false;
-        unsentBytes += bytes;
-        return true;
-    }
-
-    void release(long bytes) {
-        unsentBytes -= bytes;
     }
 
     /** Tells the other nodes that route through a silent one. It does so seldom, as a slow cluster is all silence. */

@@ -162,7 +162,7 @@ final class Link {
     private @Nullable CallFailed queue(Message message) {
         usedNanos = loop.nanoTime();
         if (connection() == null && !redial()) return failedDial;
-        if (unsentBytes + message.size() > MAX_UNSENT_BYTES || !endpoint.reserve(message.size(), unsentBytes)) {
+        if (unsentBytes + message.size() > MAX_UNSENT_BYTES || !endpoint.budget.reserve(message.size(), unsentBytes)) {
             return new CallFailed(Reason.QUEUE_FULL, "too much is waiting for node " + node);
         }
         unsentBytes += message.size();
@@ -262,7 +262,7 @@ final class Link {
 
     private void release(long bytes) {
         unsentBytes -= bytes;
-        endpoint.release(bytes);
+        endpoint.budget.release(bytes);
     }
 
     /** Returns false if it is too soon after a failure. */

@@ -87,7 +87,14 @@ final class KubernetesCommand implements Callable<Integer> {
                     : Instant.now().plus(TIME_TO_FOUND).truncatedTo(ChronoUnit.SECONDS);
             ConfigFiles.write(values, valuesOf(release, pods, model, until));
             List<Pod> founders = firstData.keySet().stream().map(node -> podOf(map.member(node))).toList();
-            if (!founders.isEmpty()) out.print(firstSteps(release, until, values, founders, founding));
+            if (!founders.isEmpty()) {
+                out.printf("Then start the pods before %s, with%n  helm install %s deploy/helm -n %s -f %s --set image=IMAGE%n",
+                        until, release.name, release.namespace, values);
+                out.print(Files.exists(directory.node(firstData.keySet().iterator().next()).awaitedImport())
+                        ? "Keep their first records until `payledger import finish` has succeeded. Then delete them:\n"
+                        : awaitingFounders(release, founders));
+                out.printf("  kubectl delete -f %1$s && rm %1$s%n", founding);
+            }
         }
         // The records that found a cluster must be used once, so they leave the nodes' directories.
         for (int node : directory.nodes())
@@ -96,17 +103,13 @@ final class KubernetesCommand implements Callable<Integer> {
         return 0;
     }
 
-    private static String firstSteps(Release release, Instant until, Path values, List<Pod> founders, Path founding) {
+    private static String awaitingFounders(Release release, List<Pod> founders) {
         return """
-                Then start the pods before %1$s, with
-                  helm install %2$s deploy/helm -n %3$s -f %4$s --set image=IMAGE
                 They serve once each has taken its first records, and those have been deleted:
-                  for pod in %5$s; do
-                    until kubectl exec -n %3$s $pod -- test -f /var/lib/payledger/node.json; do sleep 2; done
+                  for pod in %s; do
+                    until kubectl exec -n %s $pod -- test -f /var/lib/payledger/node.json; do sleep 2; done
                   done
-                  kubectl delete -f %6$s && rm %6$s
-                """.formatted(until, release.name, release.namespace, values,
-                founders.stream().map(Pod::name).collect(joining(" ")), founding);
+                """.formatted(founders.stream().map(Pod::name).collect(joining(" ")), release.namespace);
     }
 
     private static Pod podOf(Member member) {

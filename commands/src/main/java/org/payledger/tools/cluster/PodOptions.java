@@ -78,7 +78,8 @@ final class PodOptions {
         if (!own.path("node").isInt()) throw new CommandFailure(directory.config() + " has no node's number");
         ObjectNode wanted = identityOf(own.path("node").intValue());
         if (!own.equals(wanted)) ConfigFiles.write(directory.config(), wanted);
-        if (directory.isNew() && Files.exists(directory.data()))
+        // An import's records found nothing by themselves, and a pod that loses its volume needs them again.
+        if (directory.isNew() && Files.exists(directory.data()) && Files.notExists(directory.awaitedImport()))
             awaitEndOfFounding(secrets.resolve(PodSecrets.firstDataOf(directory.readConfig().node())), say);
     }
 

@@ -22,7 +22,7 @@ final class PeerHealth {
 
     private PeerHealth() {}
 
-    /** Whether a node has shards, and for each of them another holder is ready for requests. */
+    /** Whether a node has shards, and for each of them another holder leads it or follows its leader. */
     static boolean othersServeShardsOf(int node, ClusterMap map, NodeDirectory directory)
             throws IOException, InterruptedException {
         HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1)
@@ -40,15 +40,17 @@ final class PeerHealth {
     private static boolean anotherServes(HttpClient client, int node, int shard, ClusterMap map)
             throws InterruptedException {
         for (int holder : map.holdersOf(shard)) {
-            if (holder != node && isReady(client, map.member(holder).url())) return true;
+            if (holder != node && hasLeader(client, map.member(holder).url(), shard)) return true;
         }
         return false;
     }
 
-    private static boolean isReady(HttpClient client, String url) throws InterruptedException {
+    /** A node's {@code /health} would pass while this shard has never started. */
+    private static boolean hasLeader(HttpClient client, String url, int shard) throws InterruptedException {
         try {
-            return client.send(HttpRequest.newBuilder(URI.create(url + "/health")).timeout(TIMEOUT).build(),
-                    HttpResponse.BodyHandlers.discarding()).statusCode() == 200;
+            return client.send(HttpRequest.newBuilder(URI.create(url + "/metrics")).timeout(TIMEOUT).build(),
+                    HttpResponse.BodyHandlers.ofString()).body().lines()
+                    .anyMatch(("payledger_replica_caught_up{shard=\"" + shard + "\"} 1.0")::equals);
         } catch (IOException _) {
             return false;
         }

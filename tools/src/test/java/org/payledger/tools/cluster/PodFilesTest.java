@@ -107,6 +107,22 @@ class PodFilesTest {
         assertThat(prepared.get().out()).contains("once the Secret n-founding has been deleted");
     }
 
+    /** The archive shows whether its shards have run, so its records can found nothing twice. */
+    @Test
+    void anImportKeepsItsFirstRecordsForAPodThatLosesItsVolume() throws IOException {
+        assertThat(TestCluster.command("init", "--dir=" + dir.resolve("prod"), "--import",
+                "--archive=" + Files.createDirectory(dir.resolve("archive")), "--tls", PODS).status()).isZero();
+        assertThat(export().out()).contains("until `payledger import finish`").doesNotContain("They serve once");
+        mountExported();
+        Files.writeString(dir.resolve("mounted/founding-secret"), "n-founding");
+
+        for (int volume = 0; volume < 2; volume++) {
+            Disk.deleteTree(dir.resolve("volume"));
+            assertThat(prepare().out()).doesNotContain("has been deleted");
+            assertThat(new NodeDirectory(dir.resolve("volume")).awaitedImport()).exists();
+        }
+    }
+
     @Test
     void theChartTakesExactlyTheTuningThatANodeDoes() {
         var listed = ConfigFiles.MAPPER.readTree(Path.of("../deploy/helm/values.schema.json")).at("/properties/tuning");
@@ -119,6 +135,10 @@ class PodFilesTest {
     private void mountSecrets() throws IOException {
         init(PODS, "--tls");
         export();
+        mountExported();
+    }
+
+    private void mountExported() throws IOException {
         Path mounted = Files.createDirectories(dir.resolve("mounted"));
         for (Path secret : Disk.list(dir.resolve("prod/secrets"))) {
             for (var file : ConfigFiles.MAPPER.readTree(secret).path("data").properties())

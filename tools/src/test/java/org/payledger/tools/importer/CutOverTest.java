@@ -8,6 +8,7 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -185,19 +186,23 @@ class CutOverTest {
     void aNodeFromBeforeTheCutOverStopsWaitingOnceItsPeersServeThoughTheArchiveIsGone() throws Exception {
         Move move = Move.begin(root, 3, 1);
         Disk.deleteTree(move.archive());
-        var health = new AtomicInteger(503);
+        var caughtUp = new AtomicInteger();
         var asked = new Semaphore(0);
         int port = Maps.read(new ClusterDirectory(move.dir()).mapFile()).member(0).http().port();
-        HttpServer peer = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 0, "/health",
+        HttpServer peer = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 0, "/",
                 exchange -> {
                     try (exchange) {
-                        exchange.sendResponseHeaders(health.getAndSet(200), -1);
+                        exchange.sendResponseHeaders(200, 0);
+                        exchange.getResponseBody().write("""
+                                payledger_replica_caught_up{shard="0"} %d.0
+                                payledger_replica_caught_up{shard="1"} 1.0
+                                """.formatted(caughtUp.getAndSet(1)).getBytes(StandardCharsets.UTF_8));
                     }
                     asked.release();
                 });
         peer.start();
         try (WaitingNode node = start(move, 2)) {
-            assertThat(asked.tryAcquire(2, 1, TimeUnit.MINUTES)).as("it asks again after a 503").isTrue();
+            assertThat(asked.tryAcquire(2, 1, TimeUnit.MINUTES)).as("it asks again while only another shard has a leader").isTrue();
             node.awaitFounding();
             assertThat(new ClusterDirectory(move.dir()).node(2).awaitedImport()).doesNotExist();
         } finally {
