@@ -118,7 +118,7 @@ Answering for a spread entry weakened a promise. If two machines were put back w
 Nodes of under six cores never spread, so nothing changes for them. Larger ones pay for the second fsync again: see [the cost of 0.9.0](cost-of-0.9.0.md).
 A follower ignores a 0.8.0 leader's word that an entry is spread, and records the commit that comes with it.
 
-`SpreadTest` and four of `OneFsyncTest`'s times went with the mechanism.
+`SpreadTest`, and the test that near replicas answer sooner, went with the mechanism.
 
 **Still open:** a member that was over 8,192 entries behind when its leader's machine was put back cannot compare hashes, and so compares only its last transaction. Keeping every hash took 8.4 MB of heap for each shard.
 Setting the member's files aside whenever no hash covers it would raise a false alarm after each long absence of two replicas. The hashes would have to be kept on disk, which has not been built.

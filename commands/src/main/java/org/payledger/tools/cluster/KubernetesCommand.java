@@ -88,7 +88,8 @@ final class KubernetesCommand implements Callable<Integer> {
             ConfigFiles.write(values, valuesOf(release, pods, model, until));
             List<Pod> founders = firstData.keySet().stream().map(node -> podOf(map.member(node))).toList();
             if (!founders.isEmpty()) {
-                out.printf("Then start the pods before %s, with%n  helm install %s deploy/helm -n %s -f %s --set image=IMAGE%n",
+                out.printf(
+                        "Then start the pods before %s, with%n  helm install %s deploy/helm -n %s -f %s --set image=IMAGE%n",
                         until, release.name, release.namespace, values);
                 out.print(Files.exists(directory.node(firstData.keySet().iterator().next()).awaitedImport())
                         ? "Keep their first records until `payledger import finish` has succeeded. Then delete them:\n"

@@ -97,7 +97,7 @@ class CopyRoomTest {
 
     /** @param times its size, as a multiple of the outdated checkpoint's */
     private void returnOnADiskOf(double times) {
-        group.hurt.add(away);
+        group.cramped.add(away);
         Path own = group.directory(away).checkpoints().directory();
         long size = (long) (times * bytesUnder(own));
         Path leftovers = group.directory(away).leftovers();

@@ -130,8 +130,10 @@ final class Group {
     final List<Integer> bystanders = new ArrayList<>();
     /** The nodes that know of a node that the others do not. */
     final Set<Integer> betterInformed = new TreeSet<>();
-    /** The nodes whose files a test has damaged, or whose disks it has filled. Any other that finds damage has lost a write. */
+    /** The nodes whose files a test has damaged. Any other that finds damage has lost a write. */
     final Set<Integer> hurt = new TreeSet<>();
+    /** The nodes whose disks a test has made too small. */
+    final Set<Integer> cramped = new TreeSet<>();
     Predicate<Letter> lost = _ -> false;
     boolean hintIsCertain;
     /** What becomes of the map that a force request brings. */
@@ -409,7 +411,7 @@ final class Group {
         String problem = String.valueOf(status.problem());
         boolean expected = Stream.of("disk failed", "has hung", "planted", "was closed", "holds the data of")
                 .anyMatch(problem::contains);
-        expected |= problem.contains("lacks room") && hurt.contains(node);
+        expected |= problem.contains("lacks room") && cramped.contains(node);
         if (problem.contains("is damaged")) require(hurt.contains(node), "No damage without a fault (" + problem + ")");
         else if (status.phase() == Phase.HALTED) require(expected, "No halt without a fault (" + problem + ")");
     }

@@ -1,12 +1,14 @@
 package org.payledger.consensus.replica;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -91,6 +93,39 @@ class RecordedCommitTest {
                 .isNotIn(group.node(leader).diary().lines());
     }
 
+    @Test
+    void aFarThirdSlowsNothing() {
+        assertThat(ratioOfWaits(group -> {
+            int far = group.followers().getLast();
+            group.simulation.network()
+                    .setDistances((from, to) -> from == far || to == far ? MILLISECONDS.toNanos(30) : 0);
+        })).isLessThan(1.05);
+    }
+
+    @Test
+    void aSlowDiskOnTheThirdSlowsNothing() {
+        assertThat(ratioOfWaits(group -> group.machine(group.followers().getLast()).setDiskDelay(Duration.ofMillis(8))))
+                .isLessThan(1.05);
+    }
+
+    @Test
+    void aDeadThirdSlowsNothing() {
+        assertThat(ratioOfWaits(group -> group.kill(group.followers().getLast()))).isLessThan(1.05);
+    }
+
+    /** The simulated time of some writes in turn, as a share of what they take if the leader sends only to a majority. */
+    private static double ratioOfWaits(Consumer<Group> change) {
+        double[] nanos = new double[2];
+        for (int i = 0; i < 2; i++) {
+            Group group = warm(1, 3, i == 1);
+            change.accept(group);
+            long start = group.scheduler.nowNanos();
+            group.write(2_000);
+            nanos[i] = (double) (group.scheduler.nowNanos() - start);
+        }
+        return nanos[1] / nanos[0];
+    }
+
     /** Returns whether the answer stood. If not, a replica that returns has halted with it. */
     private static boolean survivesATracelessRestore(Group group, boolean restAreCutOff) {
         int leader = group.leader();
@@ -129,10 +164,14 @@ class RecordedCommitTest {
     }
 
     private static Group warm(long seed, int size) {
+        return warm(seed, size, true);
+    }
+
+    private static Group warm(long seed, int size, boolean hasTimeToSpare) {
         Group group = new Group(seed, size);
         group.version = 9;
         group.thrifty = true;
-        group.hasTimeToSpare = true;
+        group.hasTimeToSpare = hasTimeToSpare;
         group.hastened = size / 2;
         group.simulation.network().setDelay(Duration.ofNanos(MICROSECONDS.toNanos(50)));
         group.hint.forEach(node -> group.machine(node).setDiskDelay(Duration.ofMillis(1)));

@@ -202,7 +202,8 @@ class CutOverTest {
                 });
         peer.start();
         try (WaitingNode node = start(move, 2)) {
-            assertThat(asked.tryAcquire(2, 1, TimeUnit.MINUTES)).as("it asks again while only another shard has a leader").isTrue();
+            assertThat(asked.tryAcquire(2, 1, TimeUnit.MINUTES))
+                    .as("it asks again while only another shard has a leader").isTrue();
             node.awaitFounding();
             assertThat(new ClusterDirectory(move.dir()).node(2).awaitedImport()).doesNotExist();
         } finally {
