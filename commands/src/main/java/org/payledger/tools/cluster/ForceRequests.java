@@ -3,11 +3,13 @@ package org.payledger.tools.cluster;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,6 +32,7 @@ import org.payledger.server.process.PidFile;
 import org.payledger.server.shipping.ArchiveTerms;
 import org.payledger.tools.cli.CommandFailure;
 import org.payledger.tools.cli.Housekeeping;
+import org.payledger.tools.cli.LockFile;
 import picocli.CommandLine.ExitCode;
 
 /**
@@ -83,6 +86,28 @@ final class ForceRequests implements RepeatedForceRequests.Target {
                     ExitCode.USAGE);
         }
         int node = directory.readConfig().node();
+        List<FileChannel> locks = new ArrayList<>();
+        try {
+            for (int shard : sorted(shards.stream()))
+                locks.add(lock(directory, shard));
+            giveLocked(directory, node, shards, named, mapFile, terms, say);
+        } finally {
+            for (FileChannel lock : locks)
+                lock.close();
+        }
+    }
+
+    /** Two commands for one shard would overwrite each other's requests, and take each other's answers. */
+    static FileChannel lock(NodeDirectory directory, int shard) throws IOException {
+        FileChannel lock = LockFile.tryLock(directory.root().resolve("force-" + shard + ".lock"));
+        if (lock == null)
+            throw new CommandFailure("another command is forcing shard " + shard + " on this node. Wait for it to end");
+        return lock;
+    }
+
+    private static void giveLocked(NodeDirectory directory, int node, List<Integer> shards, List<Integer> named,
+            @Nullable Path mapFile, ArchiveTerms terms, Consumer<String> say)
+            throws IOException, InterruptedException {
         ClusterMap own = Maps.load(directory).current();
         Optional<ClusterMap> operators = OperatorsMap.find(directory, own, mapFile);
         if (operators.isEmpty() && shards.contains(0)) {

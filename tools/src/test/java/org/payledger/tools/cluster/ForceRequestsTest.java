@@ -73,6 +73,18 @@ class ForceRequestsTest {
     }
 
     @Test
+    void aSecondCommandForTheSameShardIsRefusedUntilTheFirstHasEnded(@TempDir Path root) throws IOException {
+        assertThat(TestCluster.command("init", "--dir", root.toString(), "127.0.0.1:7400").status()).isZero();
+        Path node = root.resolve("node-0");
+        String[] force = {"cluster", "force-quorum", "--dir", node.toString(), "--accept-data-loss", "--archive",
+                "none", "0"};
+        try (var _ = ForceRequests.lock(new NodeDirectory(node), 0)) {
+            assertThat(TestCluster.command(force).err()).contains("another command is forcing shard 0");
+        }
+        assertThat(TestCluster.command(force).err()).contains("node 0 is not running");
+    }
+
+    @Test
     void aNodeThatRefusesOnBothPortsIsGone() throws InterruptedException {
         assertThat(gone(refusing.getLocalPort(), refusing.getLocalPort(), List.of())).isEqualTo(NODE);
     }
