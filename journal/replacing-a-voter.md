@@ -23,7 +23,7 @@ We had turned joint consensus down twice because it "would change the one quorum
 It is used only where both nodes are in one zone, and from cluster version 9. A move between zones, or without zones, has plain voters as before.
 
 **Evidence.** `ZoneLostInAMoveTest` kills a zone at the moment when both vote. Six of its nine cases failed before. `AdversaryTest` has a new case with joints, among deactivations and disks that go back.
-15,000 seeds of it passed for each of three and five voters. We planted three bugs, and ran 6,000 seeds on each. The figures are the first seeds that failed.
+100,000 seeds of it passed for each of three and five voters. We planted three bugs, and ran 6,000 seeds on each. The figures are the first seeds that failed.
 
 | Planted bug | 3 | 5 |
 |---|---|---|
