@@ -62,8 +62,8 @@ public final class Traits {
     }
 
     /**
-     * Whether a follower must confirm the reply, since it reaches callers or moves to another shard. Such a query has the same answer on
-     * every replica with the same clock. That is not so of all the background work's, some of which use what only a leader remembers.
+     * Whether a follower must confirm the reply. Such a query must have the same answer on every replica with the same clock. A recount is
+     * itself a check. The other two exceptions show what the shard writes with its entries, which the digests cover.
      */
     public static boolean isConfirmed(Query query) {
         return switch (query) {
@@ -74,11 +74,12 @@ public final class Traits {
             case Query.ChargeFile _,Query.ListedUse _,Query.Entries _,Query.EarlierEntries _,Query.Records _ -> true;
             case Query.Cases _,Query.GetRegister _,Query.HomeAndSales _,Query.PartAndSales _ -> true;
             case Query.Reservations _,Query.Packed _,Query.FormerHomes _,Query.ParkedNotices _ -> true;
-            case Query.Recount _,Query.Status _,Query.Debtors _,Query.IdleParts _,Query.ParkedKeys _ -> false;
-            case Query.Referrals _,Query.Overdue _,Query.Backfill _,Query.Leaving _ -> false;
-            case Query.Horizon _,Query.Ties _,Query.Moves _,Query.MilestonesOf _,Query.NextToDiscard _ -> false;
-            case Query.RivalRows _,Query.Doubts _,Query.ImpliedReservations _,Query.RivalResults _ -> false;
-            case Query.UnindexedRecords _,Query.Evictable _ -> false;
+            case Query.Debtors _,Query.IdleParts _,Query.ParkedKeys _ -> true;
+            case Query.Referrals _,Query.Overdue _,Query.Backfill _ -> true;
+            case Query.Horizon _,Query.Ties _,Query.Moves _,Query.MilestonesOf _,Query.NextToDiscard _ -> true;
+            case Query.RivalRows _,Query.Doubts _,Query.ImpliedReservations _,Query.RivalResults _ -> true;
+            case Query.UnindexedRecords _,Query.Evictable _ -> true;
+            case Query.Recount _,Query.Leaving _,Query.Status _ -> false;
         };
     }
 }

@@ -3,19 +3,14 @@ package org.payledger.ledger.shard;
 import java.util.BitSet;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
-import org.payledger.codec.Codec;
 import org.payledger.codec.Decoder;
 import org.payledger.codec.Encoder;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.protocol.Frames;
-import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.protocol.Traits;
-import org.payledger.ledger.shard.keys.LiveReservations;
 
 /** Those of a frame's queries that a follower must {@linkplain Traits#isConfirmed confirm}. */
 public final class ComparedQueries {
-    private static final int PARCELS = Codec.tagOf(Reply.Parcels.class);
-
     private final byte[] frame;
     /** The places in the whole frame of the queries that are left out. */
     private final BitSet others;
@@ -64,7 +59,6 @@ public final class ComparedQueries {
         byte[] replies = answer.replies();
         Decoder in = new Decoder(replies);
         Frames.open(in);
-        if (isCutPageOfReservations(replies, in.position())) return OptionalLong.empty();
         if (others.isEmpty())
             return OptionalLong.of(Hashes.quick(replies, in.position(), replies.length - in.position()));
         Encoder kept = new Encoder(replies.length);
@@ -74,13 +68,5 @@ public final class ComparedQueries {
             if (!others.get(place)) kept.writeRaw(replies, start, in.position() - start);
         }
         return OptionalLong.of(Hashes.quick(kept.array(), 0, kept.size()));
-    }
-
-    /** Such a page has a frame to itself. */
-    private static boolean isCutPageOfReservations(byte[] replies, int start) {
-        return start < replies.length && Byte.toUnsignedInt(replies[start]) == PARCELS
-                && Frames.REPLIES
-                        .read(new Decoder(replies, start, replies.length - start)) instanceof Reply.Parcels page
-                && LiveReservations.wasCutShort(page.cursor());
     }
 }

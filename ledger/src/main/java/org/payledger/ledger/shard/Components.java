@@ -110,7 +110,7 @@ final class Components {
         postings = new Postings(store, header, ownedSlots, book, journal, history, holds);
         spans = new SubAccounts(rules, header, ownedSlots, book, postings, holds);
         mending = new AccountRecovery(header, ownedSlots, book, postings, spans);
-        keys = new KeyBook(store, rules, header, ownedSlots);
+        keys = new KeyBook(store, rules, header, ownedSlots, journal.pageEnds);
         fences = new Fences(store, header, keys);
         resending = new ResendingGate(store, header);
         lost = new LostReservations(store, header, ownedSlots, fences, new Registers(store));

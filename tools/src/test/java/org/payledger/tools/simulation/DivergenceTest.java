@@ -17,6 +17,9 @@ import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.protocol.NewRow;
+import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.keys.ReservationRow;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.Table;
@@ -104,6 +107,14 @@ final class DivergenceTest extends DivergenceScript {
         cluster.demand("the move", () -> cluster.map().slots().shards() == 2 && cluster.map().areSlotsEven());
         for (String key : keys)
             assertThat(call(gateway -> gateway.submit(key, operation)).replayed()).as(key).isTrue();
+    }
+
+    @Test
+    void backgroundWorkIsNotToldOfARowThatOnlyTheLeaderHas() {
+        var rival = new Query.RivalRows(List.of(new NewRow(0, "eve", AccountKind.MERCHANT, "EUR", true)));
+        alter(leader, store -> store.put(Table.ACCOUNTS, RowKeys.account("eve"),
+                requireNonNull(store.get(Table.ACCOUNTS, RowKeys.account("bob")))));
+        assertThat(((Reply.Names) call(gateway -> gateway.calls.read(0, rival))).names()).isEmpty();
     }
 
     @Test

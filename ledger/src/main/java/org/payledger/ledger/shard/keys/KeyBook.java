@@ -12,6 +12,7 @@ import org.payledger.ledger.protocol.Parcel;
 import org.payledger.ledger.protocol.flat.KeyedCommand;
 import org.payledger.ledger.shard.state.Header;
 import org.payledger.ledger.shard.state.OwnedSlots;
+import org.payledger.ledger.shard.state.PageEnds;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.shard.state.Rows;
 import org.payledger.ledger.shard.state.RuleVersion;
@@ -31,7 +32,7 @@ public final class KeyBook {
     private static final KeyHash REBUILT = new KeyHash(KeyHash.UNKNOWN_SLOT, new Digest(0, 0));
 
     public final Rows<ReservationRow> reservations;
-
+    public final LiveReservations live;
     public final Rows<KeyResult> results;
     private final LedgerRules rules;
     private final Header header;
@@ -40,7 +41,7 @@ public final class KeyBook {
     private final byte[] resultRow = new byte[RowKeys.RESULT_BYTES];
     private long rebuiltAt;
 
-    public KeyBook(Store store, LedgerRules rules, Header header, OwnedSlots ownedSlots) {
+    public KeyBook(Store store, LedgerRules rules, Header header, OwnedSlots ownedSlots, PageEnds pageEnds) {
         this.ownedSlots = ownedSlots;
         reservations = new Rows<>(store, Table.CLAIMS, ReservationRow.CODEC);
         results = new Rows<>(store, Table.RESULTS, KeyResult.class);
@@ -48,6 +49,7 @@ public final class KeyBook {
         this.header = header;
         ReservationRow rebuilt = header.follows(RuleVersion.V0_5) ? reservations.get(RowKeys.key(REBUILT)) : null;
         rebuiltAt = rebuilt == null ? 0 : rebuilt.reservation().time();
+        live = new LiveReservations(this, pageEnds);
     }
 
     /** Whether a reservation of this time, or its result, may have left the store. Such rows count as gone either way. */

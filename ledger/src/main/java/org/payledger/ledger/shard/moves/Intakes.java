@@ -14,7 +14,6 @@ import org.payledger.ledger.protocol.KeyReservation;
 import org.payledger.ledger.protocol.Move;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.keys.KeyBook;
-import org.payledger.ledger.shard.keys.LiveReservations;
 import org.payledger.ledger.shard.keys.ReservationRow;
 import org.payledger.ledger.shard.state.OwnedSlots;
 import org.payledger.ledger.shard.state.RowKeys;
@@ -57,7 +56,7 @@ public final class Intakes {
     /** Replicas may differ in their expired rows, so only a read may count those, and a log entry is told where to stop. */
     public Reply nextToDiscard(Move move) {
         byte[] from = of(move).discardFrom;
-        byte[] next = from.length == 0 ? from : LiveReservations.page(keys, from, move::covers).next();
+        byte[] next = from.length == 0 ? from : keys.live.page(from, move::covers).next();
         return new Reply.More(next.length == 0 ? RowKeys.slot(move.to()) : next);
     }
 

@@ -133,7 +133,7 @@ public final class Backfill {
     }
 
     private Reply reservations(Stored walk, byte[] cursor) {
-        Rows.Page<ReservationRow> page = keys.reservations.page(cursor, _ -> uses.areKept(), ROWS_PER_PAGE);
+        Rows.Page<ReservationRow> page = keys.live.page(cursor, _ -> uses.areKept());
         List<Parcel.OfUse> found = page.rows().stream()
                 .filter(row -> row.value().reservation().time() <= walk.since
                         && !row.value().equals(ReservationRow.VOID))

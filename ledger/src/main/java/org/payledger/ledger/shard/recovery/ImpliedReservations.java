@@ -3,6 +3,7 @@ package org.payledger.ledger.shard.recovery;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -62,7 +63,7 @@ public final class ImpliedReservations {
         if (query.cursor().length > 0 && query.cursor().length != RowKeys.RESULT_BYTES) {
             return postedAtOnce(query, after);
         }
-        byte[] from = query.cursor().length > 0 ? query.cursor() : RowKeys.result(after + 1, new Digest(0, 0));
+        byte[] from = resultsFrom(query.cursor(), after);
         Rows.Page<KeyResult> page = keys.results.page(from, key -> reservationTimeOf(key) <= query.until(),
                 RESULTS_PER_PAGE);
         List<Parcel> reservations = new ArrayList<>();
@@ -124,7 +125,7 @@ public final class ImpliedReservations {
         byte[] from = first == slot ? query.cursor() : RowKeys.slot(first);
         Rows.Page<ReservationRow> page = skipsOld
                 ? reservationsAfter(after, from, end)
-                : keys.reservations.page(from, key -> RowKeys.slotOf(key) < end, RESULTS_PER_PAGE);
+                : keys.live.page(from, each -> each < end);
         for (Rows.Row<ReservationRow> row : page.rows()) {
             KeyReservation reservation = row.value().reservation();
             KeyHash key = RowKeys.keyOf(row.key());
@@ -158,9 +159,14 @@ public final class ImpliedReservations {
     }
 
     /** A result does not keep a slot that was this shard's. Its reservation is then among this shard's rows, even if the slot has left. */
+    /** Where a page of the results after a time begins. The keys' horizon may have overtaken the cursor since the last page. */
+    static byte[] resultsFrom(byte[] cursor, long after) {
+        byte[] first = RowKeys.result(after + 1, new Digest(0, 0));
+        return Arrays.compareUnsigned(cursor, first) > 0 ? cursor : first;
+    }
+
     private Reply tagged(byte[] cursor) {
-        Rows.Page<ReservationRow> page = keys.reservations.page(cursor, key -> RowKeys.slotOf(key) < SlotMap.SLOTS,
-                RESULTS_PER_PAGE);
+        Rows.Page<ReservationRow> page = keys.live.page(cursor, slot -> slot < SlotMap.SLOTS);
         List<Parcel> reservations = new ArrayList<>();
         for (Rows.Row<ReservationRow> row : page.rows()) {
             KeyHash key = RowKeys.keyOf(row.key());

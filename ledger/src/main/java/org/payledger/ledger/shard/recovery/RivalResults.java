@@ -37,11 +37,10 @@ public final class RivalResults {
                 rivalled.add(deed);
             }
         };
-        byte[] from = query.cursor();
-        if (from.length == 0) {
+        if (query.cursor().length == 0)
             query.deeds().forEach(deed -> meet.accept(deed, decidedReservation(keys, deed.key())));
-            from = RowKeys.result(query.after() + 1, new Digest(0, 0));
-        }
+        // Another replica may have dropped the forgotten results.
+        byte[] from = ImpliedReservations.resultsFrom(query.cursor(), Math.max(query.after(), keys.horizon() - 1));
         Rows.Page<KeyResult> page = keys.results.page(from,
                 key -> ImpliedReservations.reservationTimeOf(key) <= query.until(),
                 RESULTS_PER_PAGE);

@@ -20,7 +20,7 @@ public final class PageEnds {
         public boolean isSpent() {
             boolean isSpent = fixedSteps > 0 ? steps >= fixedSteps : effort.isSpent();
             if (!isSpent) steps++;
-            else if (fixedSteps == 0) cutAfter = Math.max(cutAfter, Math.max(1, steps));
+            else if (fixedSteps == 0) noteCut(steps);
             return isSpent;
         }
     }
@@ -36,6 +36,16 @@ public final class PageEnds {
 
     public Limit forPage(StoreReader store) {
         return new Limit(store);
+    }
+
+    /** After how many steps each of the frame's pages ends, or 0 if each goes by its effort. */
+    public int fixedSteps() {
+        return fixedSteps;
+    }
+
+    /** Says that a page's effort has ended it after so many steps. */
+    public void noteCut(int steps) {
+        cutAfter = Math.max(cutAfter, Math.max(1, steps));
     }
 
     /** The steps of the page that its effort has ended, or 0 if there is none. */

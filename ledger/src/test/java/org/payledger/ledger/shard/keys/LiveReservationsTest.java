@@ -23,6 +23,7 @@ import org.payledger.ledger.protocol.Parcel;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.ComparedQueries;
+import org.payledger.ledger.shard.Reading;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.shard.state.Stopwatch;
@@ -34,24 +35,37 @@ final class LiveReservationsTest {
     private static final long NOW = TimeUnit.DAYS.toMicros(20_000);
     private static final int ROWS = 60_000;
 
-    private record Copy(List<Parcel> parcels, List<OptionalLong> hashes) {}
+    private record Copy(List<Parcel> parcels, List<OptionalLong> hashes, List<byte[]> frames) {}
+
+    private record Source(Shard shard, Move move) {}
 
     @Test
     void replicasWithTheSameLiveReservationsSendTheSamePages() {
         Copy tidy = copy(row -> row % 20 == 0, false);
         assertThat(tidy.parcels).filteredOn(Parcel.OfReservation.class::isInstance).hasSize(ROWS / 20);
         assertThat(tidy.hashes).allMatch(OptionalLong::isPresent);
-        assertThat(copy(row -> row % 20 == 0, true)).isEqualTo(tidy);
+        Copy untidy = copy(row -> row % 20 == 0, true);
+        assertThat(untidy.parcels).isEqualTo(tidy.parcels);
+        assertThat(untidy.hashes).isEqualTo(tidy.hashes);
     }
 
     @Test
-    void aPageThatEndsAmongExpiredRowsIsNotComparedAndLosesNoReservation() {
+    void aPageThatEndsAmongExpiredRowsIsComparedAndLosesNoReservation() {
         Copy untidy = copy(row -> row % 100 == 0, true);
-        assertThat(untidy.hashes.getFirst()).isEmpty();
+        assertThat(untidy.hashes).allMatch(OptionalLong::isPresent);
         assertThat(untidy.parcels).isEqualTo(copy(row -> row % 100 == 0, false).parcels);
+        assertThat(untidy.hashes).as("what a replica with no expired rows says")
+                .isEqualTo(hashes(untidy.frames, row -> row % 100 == 0));
+        assertThat(untidy.hashes.getFirst()).as("what one says that has a further reservation")
+                .isNotEqualTo(hashes(untidy.frames, row -> row % 100 == 0 || row == 7).getFirst());
     }
 
-    private static Copy copy(IntPredicate isLive, boolean keepsExpired) {
+    private static List<OptionalLong> hashes(List<byte[]> frames, IntPredicate isLive) {
+        Shard shard = source(isLive, false).shard;
+        return frames.stream().map(frame -> ComparedQueries.all(frame).hash(shard.answer(frame))).toList();
+    }
+
+    private static Source source(IntPredicate isLive, boolean keepsExpired) {
         MemoryStore store = new MemoryStore();
         Shard shard = new Shard(0, LedgerRules.defaults(1), SlotMap.even(1), store);
         shard.begin(NOW, new Stopwatch(1, 0));
@@ -70,11 +84,20 @@ final class LiveReservationsTest {
                         ReservationRow.CODEC.encode(new ReservationRow(reservation, 0)));
             }
         }
-        Copy copy = new Copy(new ArrayList<>(), new ArrayList<>());
+        return new Source(shard, move);
+    }
+
+    /** Asks again as a leader does, if a page was cut short. */
+    private static Copy copy(IntPredicate isLive, boolean keepsExpired) {
+        Source source = source(isLive, keepsExpired);
+        Copy copy = new Copy(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
         byte[] cursor = {};
         do {
-            byte[] query = frame(Frames.QUERIES, new Query.Reservations(move, cursor));
-            var answer = shard.answer(query);
+            byte[] query = frame(Frames.QUERIES, new Query.Reservations(source.move, cursor));
+            Reading.Cut cut = source.shard.answer(query).cut();
+            if (cut != null) query = Frames.fixed(query, cut.queries(), cut.steps());
+            var answer = source.shard.answer(query);
+            copy.frames.add(query);
             var page = (Reply.Parcels) first(answer.replies());
             copy.parcels.addAll(page.parcels());
             copy.hashes.add(ComparedQueries.all(query).hash(answer));
