@@ -62,7 +62,10 @@ public interface DurableStore extends Store, AutoCloseable {
      */
     StoreView view();
 
-    /** A view for a few reads that may come again. It shares the cache that {@link #fetch} fills. */
+    /** A view for answers. Like the store itself, it {@linkplain Integrity#checkEachRead may check} the rows that it reads. */
+    StoreView checkedView();
+
+    /** A checked view for a few reads that may come again. It shares the cache that {@link #fetch} fills. */
     StoreView cachingView();
 
     /** A check of every file that the store uses, or would open after a restart, for another thread to run. Cheap. */

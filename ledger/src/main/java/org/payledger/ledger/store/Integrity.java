@@ -35,6 +35,15 @@ public interface Integrity {
     /** Whether a table that stays in memory has been found to differ from its sum. Its files may be right, so only a reopening ends that. */
     boolean hasWrongMemory();
 
+    /**
+     * Has each row that is read from a memtable compared with the checksum that it was written with, or ends that. A read of a wrong one
+     * counts a fault and throws. It is off at first, since it hashes every such row.
+     */
+    void checkEachRead(boolean isOn);
+
+    /** Whether such a read has thrown. */
+    boolean hasReadWrongRow();
+
     /** Says that every row has been found right, by a check that began when there had been so many faults. */
     void prove(long faults);
 

@@ -8,6 +8,8 @@ final class FaultCount implements Integrity {
     private final AtomicLong faults = new AtomicLong();
     private final AtomicLong provedAt;
     private volatile boolean hasWrongMemory;
+    private volatile boolean checksEachRead;
+    private volatile boolean hasReadWrongRow;
 
     FaultCount(boolean isProved) {
         provedAt = new AtomicLong(isProved ? 0 : -1);
@@ -32,6 +34,27 @@ final class FaultCount implements Integrity {
     void doubtMemory() {
         hasWrongMemory = true;
         doubt();
+    }
+
+    @Override
+    public void checkEachRead(boolean isOn) {
+        checksEachRead = isOn;
+    }
+
+    boolean checksEachRead() {
+        return checksEachRead;
+    }
+
+    @Override
+    public boolean hasReadWrongRow() {
+        return hasReadWrongRow;
+    }
+
+    /** Counts a fault, and returns what the read must throw. */
+    RuntimeException readWrongRow(String table) {
+        hasReadWrongRow = true;
+        doubt();
+        return new IllegalStateException("a row of " + table + " has changed in memory");
     }
 
     @Override

@@ -168,9 +168,9 @@ final class Forest {
         Memtable memtable = active[tree];
         memtable.expect(term);
         if (valueLength != Row.DELETED) trees[tree].deleted.put(key, keyLength);
-        if (waiting == null || !waiting.offer(key, keyLength, value, valueOffset, valueLength)) {
+        if (waiting == null || !waiting.offer(key, keyLength, value, valueOffset, valueLength, (int) term)) {
             drain(tree);
-            memtable.put(written[tree].point(key, 0, keyLength), place, value, valueOffset, valueLength);
+            memtable.put(written[tree].point(key, 0, keyLength), place, value, valueOffset, valueLength, (int) term);
         }
         // A memtable is weighed only once for each few kilobytes that it grows by.
         if (memtable.resident || (weighedBytes[tree] ^ memtable.entries.bytes()) >>> 12 == 0) return;
@@ -401,7 +401,7 @@ final class Forest {
     StoreView cachingView() {
         reader.requireOpen();
         catchUp();
-        return view(blocks.filling);
+        return view(blocks.filling, true);
     }
 
     void fetch(Consumer<StoreReader> reads, Runnable wake) {
@@ -441,7 +441,7 @@ final class Forest {
 
     /** Checks the memtables as they are now, before any later capture. One that is cut short counts as a failure. */
     BooleanSupplier checkMemoryInTurn() {
-        PinnedView check = view(BlockCache.NONE);
+        PinnedView check = view(BlockCache.NONE, false);
         AtomicBoolean ended = new AtomicBoolean();
         upkeep.ordered.add(new Job() {
             @Override
@@ -480,14 +480,14 @@ final class Forest {
         return capture.done;
     }
 
-    PinnedView view(BlockCache.Access cache) {
+    PinnedView view(BlockCache.Access cache, boolean isChecked) {
         reader.requireOpen();
         drainAll();
         long mark = undo.openMark();
         TreeReader[] readers = new TreeReader[trees.length];
         Prefetch own = new Prefetch();
         own.mark = mark;
-        Arrays.setAll(readers, tree -> reader.trees[tree].pin(mark, cache, own));
+        Arrays.setAll(readers, tree -> reader.trees[tree].pin(mark, cache, own, isChecked));
         PinnedView view = new PinnedView(new LsmView(home, readers, reader.journalTail.copy(), reader.lastPosition),
                 released -> {
                     undo.closeMark(mark);

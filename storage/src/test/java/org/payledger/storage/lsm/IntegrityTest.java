@@ -1,12 +1,14 @@
 package org.payledger.storage.lsm;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -15,9 +17,11 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.payledger.ledger.store.Integrity.Handover;
 import org.payledger.ledger.store.RowHash;
 import org.payledger.ledger.store.Slice;
+import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
 import org.payledger.storage.DamagedStore;
 import org.payledger.storage.Model;
+import org.payledger.storage.StoreView;
 import org.payledger.storage.files.Disk;
 import org.payledger.storage.lsm.bytes.Bytes;
 import org.payledger.storage.lsm.run.RunInfo;
@@ -78,6 +82,29 @@ final class IntegrityTest {
         store.put(table, key(7), key(0));
         fill(table, 0, 2);
         assertThat(isProvedAfterCheck()).isFalse();
+    }
+
+    @ParameterizedTest
+    @EnumSource(Table.class)
+    void aCheckedReadThrowsAtAWrongRowAndAtNoOther(Table table) {
+        fill(table, 0, 1);
+        checkpoint(Handover.AT_ONCE);
+        reopen("store");
+        fill(table, ROWS / 2, 2);
+        store.integrity().checkEachRead(true);
+        store.scan(table, Bytes.NONE, (key, value) -> Arrays.equals(store.get(table, key), value));
+        assertThat(store.integrity().hasReadWrongRow()).isFalse();
+
+        store.delete(table, key(7));
+        try (StoreView checked = store.checkedView(); StoreView plain = store.view()) {
+            for (StoreReader reader : List.of(store, checked)) {
+                assertThat(reader.get(table, key(8))).isNotNull();
+                assertThatIllegalStateException().isThrownBy(() -> reader.get(table, key(7)));
+                assertThatIllegalStateException().isThrownBy(() -> reader.scan(table, Bytes.NONE, (_, _) -> true));
+            }
+            assertThat(plain.get(table, key(7))).isNull();
+        }
+        assertThat(store.integrity().hasReadWrongRow()).isTrue();
     }
 
     @Test

@@ -3,6 +3,7 @@ package org.payledger.storage.lsm;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIndexOutOfBoundsException;
 
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -20,7 +21,9 @@ import net.jqwik.api.constraints.IntRange;
 import org.payledger.ledger.store.Table;
 import org.payledger.storage.lsm.bytes.Cursor;
 import org.payledger.storage.lsm.bytes.MergingCursor;
+import org.payledger.storage.lsm.bytes.Memory;
 import org.payledger.storage.lsm.bytes.Row;
+import org.payledger.ledger.store.RowHash;
 import org.payledger.storage.lsm.memtable.Changes;
 import org.payledger.storage.lsm.memtable.ChunkPool;
 import org.payledger.storage.lsm.memtable.Entries;
@@ -59,7 +62,7 @@ class MemtableTest {
             for (int i = count; i > 0; i--) {
                 byte[] key = key(random, sharedBytes, byteValues);
                 byte[] value = key(random, 0, 256);
-                memtable.put(probe.set(key, 0, key.length), value, 0, value.length);
+                memtable.put(probe.set(key, 0, key.length), value, 0, value.length, 0);
                 rows.put(key, value);
             }
             return before;
@@ -115,7 +118,7 @@ class MemtableTest {
                 byte[] key = {(byte) random.nextInt(100)};
                 byte[] value = new byte[random.nextInt(random.nextInt(100) == 0 ? 200_000 : 2_000)];
                 random.nextBytes(value);
-                table.memtable.put(table.probe.set(key, 0, 1), value, 0, value.length);
+                table.memtable.put(table.probe.set(key, 0, 1), value, 0, value.length, 0);
                 table.rows.put(key, value);
             }
             for (int idle = random.nextInt(20_000); idle > 0; idle--)
@@ -143,12 +146,12 @@ class MemtableTest {
         Probe probe = new Probe(Probe.Placing.of(Shape.ALL.getFirst(), storage.secret));
         IntFunction<Probe> keyOf = row -> probe.set(ByteBuffer.allocate(4).putInt(row).array(), 0, 4);
         while (memtable.entries.bytes() < 3 << 20)
-            memtable.put(keyOf.apply(memtable.keys()), new byte[8], 0, 8);
+            memtable.put(keyOf.apply(memtable.keys()), new byte[8], 0, 8, 0);
         assertThat(storage.chunks.take(ChunkPool.LARGE_BYTES)).isSameAs(spare);
 
         storage.chunks.give(spare);
         while (memtable.keys() < ChunkPool.SMALL_UP_TO_BYTES / Long.BYTES)
-            memtable.put(keyOf.apply(memtable.keys()), new byte[8], 0, 8);
+            memtable.put(keyOf.apply(memtable.keys()), new byte[8], 0, 8, 0);
         assertThat(storage.chunks.take(ChunkPool.LARGE_BYTES)).isNotSameAs(spare);
         assertThat(IntStream.range(0, memtable.keys()).filter(row -> memtable.locate(keyOf.apply(row)) == Entries.NONE))
                 .isEmpty();
@@ -165,15 +168,29 @@ class MemtableTest {
         Probe first = new Probe(placing).set(new byte[]{1}, 0, 1);
         Probe second = new Probe(placing).set(new byte[]{2}, 0, 1);
         byte[] value = new byte[100];
-        table.put(first, value, 0, 1);
+        table.put(first, value, 0, 1, 0);
         long place = table.placeOf(table.locate(first));
-        table.put(second, place, value, 0, 2);
-        other.put(first, place, value, 0, 3);
-        table.put(first, place, value, 0, 100);
-        table.put(first, place, value, 0, 4);
+        table.put(second, place, value, 0, 2, 0);
+        other.put(first, place, value, 0, 3, 0);
+        table.put(first, place, value, 0, 100, 0);
+        table.put(first, place, value, 0, 4, 0);
         assertThat(List.of(lengthIn(table, first), lengthIn(table, second), lengthIn(other, first)))
                 .containsExactly(4, 2, 3);
         assertThat(List.of(table.keys(), other.keys())).containsExactly(2, 1);
+    }
+
+    @Example
+    void aRowWhoseKeyHasChangedIsNotTakenForAbsent() {
+        LsmStorage storage = new LsmStorage(1 << 20, Long.MAX_VALUE, new Random(1));
+        Memtable table = new Memtable(storage.chunks, storage.sorters, new UndoLog(storage.chunks), true, 0, _ -> {});
+        byte[] bytes = {1};
+        Probe key = new Probe(Probe.Placing.of(Shape.ALL.getFirst(), storage.secret)).set(bytes, 0, 1);
+        table.put(key, bytes, 0, 1, (int) RowHash.term(RowHash.of(bytes, 0, 1, bytes, 0, 1)));
+        assertThat(table.hasMislaid(key, UndoLog.LATEST, new Row())).isFalse();
+        long value = MemorySegment.ofBuffer(table.entries.valueInPlace(table.locate(key))).address();
+        Memory.put(value - 1, new byte[]{2}, 0, 1);
+        assertThat(table.locate(key)).isEqualTo(Entries.NONE);
+        assertThat(table.hasMislaid(key, UndoLog.LATEST, new Row())).isTrue();
     }
 
     private static int lengthIn(Memtable table, Probe key) {
@@ -189,13 +206,13 @@ class MemtableTest {
         Probe key = new Probe(Probe.Placing.of(Shape.ALL.getFirst(), storage.secret)).set(new byte[4], 0, 4);
         byte[] ones = new byte[64];
         Arrays.fill(ones, (byte) 0x7F);
-        int address = entries.add(1, key, ones, 0, ones.length);
+        int address = entries.add(1, key, ones, 0, ones.length, 0);
         assertThatIndexOutOfBoundsException().isThrownBy(() -> entries.stamp(ChunkPool.SMALL_BYTES / Long.BYTES));
         // Taken for a header, the value gives lengths that reach far beyond the chunk.
         assertThatIndexOutOfBoundsException()
                 .isThrownBy(() -> entries.readValue(address + 2, UndoLog.LATEST, new Row()));
         entries.recycle();
-        assertThatIndexOutOfBoundsException().isThrownBy(() -> entries.overwrite(address, key, ones, 0, 1));
+        assertThatIndexOutOfBoundsException().isThrownBy(() -> entries.overwrite(address, key, ones, 0, 1, 0));
     }
 
     private static void assertScan(Cursor cursor, NavigableMap<byte[], byte[]> expected, int limit) {

@@ -10,6 +10,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.codec.Codec;
 import org.payledger.codec.Exact;
 import org.payledger.ledger.gateway.Gateway;
@@ -25,7 +27,10 @@ import org.payledger.ledger.protocol.Home;
 import org.payledger.ledger.shard.accounts.AccountRow;
 import org.payledger.ledger.shard.keys.ReservationRow;
 import org.payledger.ledger.shard.state.RowKeys;
+import org.payledger.ledger.store.RowHash;
+import org.payledger.ledger.store.Slice;
 import org.payledger.ledger.store.Table;
+import org.payledger.testkit.KnownIssue;
 
 /** No replica can outvote a wrong row, since all others are its copies or are gone. */
 final class SoleSourceTest extends DivergenceScript {
@@ -95,10 +100,43 @@ final class SoleSourceTest extends DivergenceScript {
     }
 
     @Test
-    void aSoleSourceTrustsARowThatGoesWrongAfterItsCheck() {
+    void aSoleSourceDoesNotActOnARowThatGoesWrongAfterItsCheck() {
         force();
         forget(leader);
-        assertThat(call(reversal("second"))).isInstanceOf(Outcome.Applied.class);
+        assertReversesNoMore();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {100, 500, 1_000, 2_000})
+    void norOnOneThatGoesWrongWhileTheRequestIsOnItsWay(int micros) {
+        force();
+        var second = start(reversal("second"));
+        cluster.scheduler.runFor(Duration.ofNanos(micros * 1_000L));
+        forget(leader);
+        cluster.demand("an outcome", second::isDone);
+        assertThat(second.exceptionally(_ -> null).join() instanceof Outcome.Applied).isFalse();
+        assertReversesNoMore();
+    }
+
+    @Test
+    void aLeaderOfCopiesShowsNoRowThatGoesWrongAfterItsCheck() {
+        copyToBothFollowers();
+        balanceOfBob();
+        cluster.ids().forEach(this::forget);
+        var found = start(gateway -> gateway.find(transfer.id()));
+        cluster.demand("an outcome", found::isDone);
+        if (!found.isCompletedExceptionally()) assertThat(found.join().orElseThrow().sequel()).isNotNull();
+    }
+
+    /** So it is if the shard's own objects are wrong, since a row gets its checksum only as it is written. */
+    @Test
+    @KnownIssue(symptom = "\\[a second reversal\\].* but was true")
+    void aSoleSourceDoesNotActOnARowThatWentWrongBeforeItGotItsChecksum() {
+        force();
+        byte[] key = RowKeys.position(transfer.position());
+        alter(leader, store -> store.write(Table.STATES, key, key.length, key, 0, RowHash.DELETED,
+                RowHash.of(key, 0, key.length, key, 0, RowHash.DELETED), Slice.NOWHERE));
+        assertReversesNoMore();
     }
 
     @Test
@@ -273,6 +311,15 @@ final class SoleSourceTest extends DivergenceScript {
         cluster.machine((leader + 2) % 3).losePower();
         cluster.scheduler.runFor(Duration.ofSeconds(5));
         assertThat(call(payment("later", "bob", 1))).isInstanceOf(Outcome.Applied.class);
+    }
+
+    /** The replica has loaded its rows again from its files and its log. */
+    private void assertReversesNoMore() {
+        var second = start(reversal("second"));
+        cluster.scheduler.runFor(Duration.ofSeconds(30));
+        assertThat(second.exceptionally(_ -> null).join() instanceof Outcome.Applied).as("a second reversal").isFalse();
+        assertThat(reverse("second")).isInstanceOf(Outcome.Refused.class);
+        assertThat(balanceOfBob()).isEqualTo(500);
     }
 
     private void assertRefusesOnlyTheKey() {

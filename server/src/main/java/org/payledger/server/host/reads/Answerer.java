@@ -110,8 +110,8 @@ final class Answerer {
             offload(cold, nextCold.subList(from, Math.min(nextCold.size(), from + COLD_FRAMES_PER_VIEW)),
                     state.get().store()::cachingView);
         }
-        if (!nextBulky.isEmpty()) offload(bulky, nextBulky, state.get().store()::view);
-        if (!nextAided.isEmpty()) offload(aided, nextAided, state.get().store()::view);
+        if (!nextBulky.isEmpty()) offload(bulky, nextBulky, state.get().store()::checkedView);
+        if (!nextAided.isEmpty()) offload(aided, nextAided, state.get().store()::checkedView);
         nextAided.clear();
         nextCold.clear();
         nextBulky.clear();

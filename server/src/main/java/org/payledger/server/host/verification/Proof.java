@@ -117,7 +117,7 @@ public final class Proof implements ReplyVerifier.Fallback, FullCheck.Owner {
     /** Forgets the state that the replica has left. */
     public void restart() {
         wrongRows = new WrongRows();
-        company = Company.CONFIRMS;
+        enter(Company.CONFIRMS);
         latest = null;
         if (fullCheck != null) fullCheck.cancel();
         fullCheck = null;
@@ -125,7 +125,13 @@ public final class Proof implements ReplyVerifier.Fallback, FullCheck.Owner {
 
     /** Call it before each entry. The exception halts the replica, which then loads its rows from its files or its peers. */
     public void requireSoundMemory() {
-        if (fullCheck != null && fullCheck.missedAFault) throw new WrongMemoryException();
+        if ((fullCheck != null && fullCheck.missedAFault) || state.integrity().hasReadWrongRow())
+            throw new WrongMemoryException();
+    }
+
+    /** Whether it stands alone, and its store has had a fault that only the next entry will act on. */
+    public boolean hasNewFault() {
+        return company == Company.NONE && ((wasProved && !state.isProved()) || state.integrity().hasReadWrongRow());
     }
 
     /** Sees to it that the store has a proof, and that its last checkpoint says so only if it has. Call it after each entry. */
@@ -204,7 +210,7 @@ public final class Proof implements ReplyVerifier.Fallback, FullCheck.Owner {
 
     @Override
     public void confirmedByAnother() {
-        company = Company.CONFIRMS;
+        enter(Company.CONFIRMS);
     }
 
     @Override
@@ -233,7 +239,15 @@ public final class Proof implements ReplyVerifier.Fallback, FullCheck.Owner {
         // Its check of the memory may be long past, and its full check in no hurry.
         if (next != company && next == Company.NONE && wait != null && !wait.over.isDone()) latest = null;
         if (company == Company.CONFIRMS || latest == null || (wait != null && wait.hasFailed)) await();
+        enter(next);
+    }
+
+    /** A row may go wrong after any check. So while nobody confirms the answers, each row is checked as it is read. */
+    private void enter(Company next) {
+        if (company == next && next == Company.CONFIRMS) return;
         company = next;
+        Integrity integrity = state.integrityIfOpen();
+        if (integrity != null) integrity.checkEachRead(next != Company.CONFIRMS);
     }
 
     private Wait await() {

@@ -10,6 +10,10 @@ public class Row {
     /** The value length of a tombstone. */
     public static final int DELETED = RowHash.DELETED;
 
+    public static final long NO_CHECKSUM = -1;
+
+    /** The low half of the {@linkplain #term term} that its writer gave it, if it was read from a memtable's entry. */
+    public long checksum = NO_CHECKSUM;
     public byte[] key = Bytes.NONE;
     public int keyOffset;
     public int keyLength;
@@ -40,6 +44,12 @@ public class Row {
     /** What it adds to a sum of rows. */
     public final long term() {
         return RowHash.term(RowHash.of(key, keyOffset, keyLength, value, valueOffset, valueLength));
+    }
+
+    /** Whether its value and a key are what was written, as far as its checksum tells. */
+    public final boolean isAsWritten(byte[] under, int offset, int length) {
+        return checksum == NO_CHECKSUM
+                || (int) checksum == (int) RowHash.term(RowHash.of(under, offset, length, value, valueOffset, valueLength));
     }
 
     public final long prefix() {

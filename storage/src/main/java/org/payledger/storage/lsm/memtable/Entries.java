@@ -18,6 +18,7 @@ import org.payledger.storage.lsm.run.Probe;
  * <pre>
  * int64 header:  48 bits stamp, or the new address | 2 bits state | 14 bits key length
  * int32 lengths: 27 bits value length + 1 | 5 bits spare bytes
+ * int32 checksum: see Row
  * key | value | spare bytes
  * </pre>
  */
@@ -32,7 +33,8 @@ public final class Entries {
     private static final int SPARE_BITS = 5;
     private static final int MAX_SPARE = (1 << SPARE_BITS) - 1;
     private static final int LENGTHS = Long.BYTES;
-    private static final int KEY = LENGTHS + Integer.BYTES;
+    private static final int CHECKSUM = LENGTHS + Integer.BYTES;
+    private static final int KEY = CHECKSUM + Integer.BYTES;
     private static final int ALIGNMENT = 8;
     private static final int SMALL_CHUNKS = ChunkPool.SMALL_UP_TO_BYTES / ChunkPool.SMALL_BYTES;
     private static final int OFFSET_BITS = Integer.numberOfTrailingZeros(ChunkPool.LARGE_BYTES / ALIGNMENT);
@@ -79,12 +81,12 @@ public final class Entries {
         return lastAddress;
     }
 
-    public int add(long stamp, Probe key, byte[] value, int valueOffset, int valueLength) {
+    public int add(long stamp, Probe key, byte[] value, int valueOffset, int valueLength, int checksum) {
         if (key.length > Row.MAX_KEY_BYTES) throw new IllegalArgumentException("a key of " + key.length + " bytes");
-        return append(stamp << STAMP_SHIFT | FIRST | key.length, key, value, valueOffset, valueLength);
+        return append(stamp << STAMP_SHIFT | FIRST | key.length, key, value, valueOffset, valueLength, checksum);
     }
 
-    private int append(long header, Probe key, byte[] value, int valueOffset, int valueLength) {
+    private int append(long header, Probe key, byte[] value, int valueOffset, int valueLength, int checksum) {
         if (valueLength > MAX_VALUE_BYTES) throw new IllegalArgumentException("a value of " + valueLength + " bytes");
         int stored = Math.max(valueLength, 0);
         int needed = KEY + key.length + stored;
@@ -93,6 +95,7 @@ public final class Entries {
         long at = chunks.address(chunks.count() - 1, used, size);
         Memory.putLong(at, header);
         Memory.putInt(at + LENGTHS, lengths(valueLength, size - needed));
+        Memory.putInt(at + CHECKSUM, checksum);
         Memory.put(at + KEY, key.bytes, key.offset, key.length);
         Memory.put(at + KEY + key.length, value, valueOffset, stored);
         lastAddress = (chunks.count() - 1) << OFFSET_BITS | used / ALIGNMENT;
@@ -130,7 +133,7 @@ public final class Entries {
     }
 
     /** Changes the value of an entry that no open mark sees, and returns the address that it has then. */
-    public int overwrite(int address, Probe key, byte[] value, int valueOffset, int valueLength) {
+    public int overwrite(int address, Probe key, byte[] value, int valueOffset, int valueLength, int checksum) {
         long at = place(address);
         int lengths = Memory.getInt(at + LENGTHS);
         int capacity = capacity(lengths);
@@ -141,10 +144,11 @@ public final class Entries {
         if (isGarbage != wasDeleted) garbageBytes += (isGarbage ? 1L : -1L) * (KEY + key.length + capacity);
         if (fits) {
             Memory.putInt(at + LENGTHS, lengths(valueLength, capacity - stored));
+            Memory.putInt(at + CHECKSUM, checksum);
             Memory.put(place(address, KEY + key.length, stored), value, valueOffset, stored);
             return address;
         }
-        int moved = append(Memory.getLong(at), key, value, valueOffset, valueLength);
+        int moved = append(Memory.getLong(at), key, value, valueOffset, valueLength, checksum);
         VarHandle.releaseFence();
         Memory.putLong(at, (long) moved << STAMP_SHIFT | MOVED | key.length);
         return moved;
@@ -159,10 +163,12 @@ public final class Entries {
             if ((header & MOVED) != 0) {
                 entry = (int) (header >>> STAMP_SHIFT);
             } else if (header >>> STAMP_SHIFT >= mark) {
+                row.checksum = Row.NO_CHECKSUM;
                 return readUndone(header, mark, row);
             } else {
                 int length = valueLength(Memory.getInt(at + LENGTHS));
                 row.copyValueFrom(place(entry, KEY + keyLength(header), length), length);
+                row.checksum = Integer.toUnsignedLong(Memory.getInt(at + CHECKSUM));
                 // The writer changes the header before it changes a value that a mark sees.
                 VarHandle.acquireFence();
                 if (Memory.getLong(at) == header) return true;

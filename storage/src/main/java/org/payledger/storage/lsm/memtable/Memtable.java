@@ -130,23 +130,23 @@ public final class Memtable extends Counted {
     }
 
     /** Writes a row, or a tombstone if the value's length is given as {@link Row#DELETED}. */
-    public void put(Probe key, byte[] value, int valueOffset, int valueLength) {
+    public void put(Probe key, byte[] value, int valueOffset, int valueLength, int checksum) {
         int address = index.findForWriting(key.tag, key);
         if (address == Entries.NONE) {
-            int added = add(undo.position(), key, value, valueOffset, valueLength);
+            int added = add(undo.position(), key, value, valueOffset, valueLength, checksum);
             index.fill(key.tag, added);
             changed.add(key.prefix, added);
         } else {
-            overwrite(address, key, value, valueOffset, valueLength);
+            overwrite(address, key, value, valueOffset, valueLength, checksum);
         }
     }
 
     /** The same for a key that has not been hashed, and need not be if its row lies at the given place. */
-    public void put(Probe key, long place, byte[] value, int valueOffset, int valueLength) {
+    public void put(Probe key, long place, byte[] value, int valueOffset, int valueLength, int checksum) {
         if ((int) (place >>> Integer.SIZE) == number && isAt((int) place, key))
-            overwrite((int) place, key, value, valueOffset, valueLength);
+            overwrite((int) place, key, value, valueOffset, valueLength, checksum);
         else
-            put(key.hashed(), value, valueOffset, valueLength);
+            put(key.hashed(), value, valueOffset, valueLength, checksum);
     }
 
     public long placeOf(int address) {
@@ -158,7 +158,7 @@ public final class Memtable extends Counted {
         return address != Entries.NONE && entries.isHomeOf(address, key);
     }
 
-    private void overwrite(int address, Probe key, byte[] value, int valueOffset, int valueLength) {
+    private void overwrite(int address, Probe key, byte[] value, int valueOffset, int valueLength, int checksum) {
         long stamp = entries.stamp(address);
         long gone = termAt(address, key);
         sum -= gone;
@@ -166,7 +166,7 @@ public final class Memtable extends Counted {
         else
             changedSum -= gone;
         if (stamp < Math.max(changedSince, undo.newestMark())) entries.restamp(address);
-        int moved = entries.overwrite(address, key, value, valueOffset, valueLength);
+        int moved = entries.overwrite(address, key, value, valueOffset, valueLength, checksum);
         if (moved != address) index.set(key.hashed().tag, address, moved);
     }
 
@@ -215,9 +215,11 @@ public final class Memtable extends Counted {
         int count = 0;
         for (Row row; count < Prefetch.ROWS && (row = rows.next()) != null;) {
             if (row.deleted()) continue;
-            sum += row.term();
+            long term = row.term();
+            sum += term;
             key.set(row.key, row.keyOffset, row.keyLength);
-            window.addresses[count] = add(UndoLog.LOADED, key, row.value, row.valueOffset, row.valueLength);
+            window.addresses[count] = add(UndoLog.LOADED, key, row.value, row.valueOffset, row.valueLength,
+ (int) (row.checksum == Row.NO_CHECKSUM ? term : row.checksum));
             window.places[count] = index.firstSlot(key.tag);
             window.tags[count++] = key.tag;
         }
@@ -227,8 +229,8 @@ public final class Memtable extends Counted {
         return count == Prefetch.ROWS;
     }
 
-    private int add(long stamp, Probe key, byte[] value, int valueOffset, int valueLength) {
-        int address = entries.add(stamp, key, value, valueOffset, valueLength);
+    private int add(long stamp, Probe key, byte[] value, int valueOffset, int valueLength, int checksum) {
+        int address = entries.add(stamp, key, value, valueOffset, valueLength, checksum);
         if (key.prefix < lowestPrefix) lowestPrefix = key.prefix;
         if (key.prefix > highestPrefix) highestPrefix = key.prefix;
         keys++;
@@ -252,6 +254,15 @@ public final class Memtable extends Counted {
     public boolean find(Probe key, long mark, Row row) {
         int address = locate(key);
         return address != Entries.NONE && entries.readValue(address, mark, row);
+    }
+
+    /** Whether a key that was not found may have an entry, whose own copy of the key has changed. It overwrites the row. */
+    public boolean hasMislaid(Probe key, long mark, Row row) {
+        int address = index.guess(key.tag);
+        VarHandle.acquireFence();
+        if (address == Entries.NONE || !entries.readValue(address, mark, row)) return false;
+        entries.readKey(address, row);
+        return !row.isAsWritten(row.key, 0, row.keyLength);
     }
 
     /**

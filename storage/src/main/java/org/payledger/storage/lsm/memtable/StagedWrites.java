@@ -15,6 +15,7 @@ public final class StagedWrites {
 
     private final Probe[] keys = new Probe[Prefetch.ROWS];
     private final int[] valueLengths = new int[Prefetch.ROWS];
+    private final int[] checksums = new int[Prefetch.ROWS];
     private final byte[] rows = new byte[Prefetch.ROWS * ROW_BYTES];
     private int count;
 
@@ -23,13 +24,14 @@ public final class StagedWrites {
     }
 
     /** Takes a row as {@link Memtable#put} does, unless it is too large or there is no room. */
-    public boolean offer(byte[] key, int keyLength, byte[] value, int valueOffset, int valueLength) {
+    public boolean offer(byte[] key, int keyLength, byte[] value, int valueOffset, int valueLength, int checksum) {
         int stored = Math.max(valueLength, 0);
         if (count == keys.length || stored > ROW_BYTES - keyLength) return false;
         int at = count * ROW_BYTES;
         System.arraycopy(key, 0, rows, at, keyLength);
         System.arraycopy(value, valueOffset, rows, at + keyLength, stored);
         keys[count].set(rows, at, keyLength);
+        checksums[count] = checksum;
         valueLengths[count++] = valueLength;
         return true;
     }
@@ -40,7 +42,7 @@ public final class StagedWrites {
             window.tags[i] = keys[i].tag;
         memtable.sift(window, Prefetch.firstBits(count));
         for (int i = 0; i < count; i++)
-            memtable.put(keys[i], rows, keys[i].offset + keys[i].length, valueLengths[i]);
+            memtable.put(keys[i], rows, keys[i].offset + keys[i].length, valueLengths[i], checksums[i]);
         count = 0;
     }
 }
