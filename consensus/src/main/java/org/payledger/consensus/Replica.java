@@ -126,6 +126,12 @@ public interface Replica<A> {
      */
     void rebuild(String reason);
 
+    /**
+     * Stops it until it has a peer's state. Unlike {@link #rebuild}, this needs no leader, so most replicas may do it at once. A restart
+     * forgets it.
+     */
+    void giveUpState(String reason);
+
     /** Stops the replica and keeps its files. It completes when nothing touches them any more. */
     CompletableFuture<Void> close();
 }

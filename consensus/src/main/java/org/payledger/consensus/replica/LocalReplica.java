@@ -269,6 +269,13 @@ final class LocalReplica<A> implements Replica<A> {
     }
 
     @Override
+    public void giveUpState(String reason) {
+        loop.execute(() -> {
+            if (run != null) jobs.halt(new Halt(Remedy.REBUILD, reason));
+        });
+    }
+
+    @Override
     public CompletableFuture<Void> close() {
         loop.execute(() -> {
             if (closed) return;

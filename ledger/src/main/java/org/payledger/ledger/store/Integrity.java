@@ -37,7 +37,7 @@ public interface Integrity {
 
     /**
      * Has each row that is read from a memtable compared with the checksum that it was written with, or ends that. A read of a wrong one
-     * counts a fault and throws. It is off at first, since it hashes every such row.
+     * counts a fault and throws {@link ChangedRow}. It is off at first, since it hashes every such row.
      */
     void checkEachRead(boolean isOn);
 

@@ -95,11 +95,12 @@ public final class Fitness {
     private @Nullable String problemOfState() {
         if (!proof.wrongRows().isEmpty() && crossCheck.inDispute())
             return "it refuses all requests, since some of its rows contradict its journal, and another replica has made something"
-                    + " else of the log. Copy aside the data of any replica that is down and start it. If none is down,"
-                    + " force a quorum on one that has no wrong rows";
+                    + " else of the log. Start any replica that is down, and wait while each checks its rows. If that does"
+                    + " not end it, force a quorum on one that has no wrong rows";
         if (!proof.wrongRows().isEmpty() && isStopped)
             return "it refuses all requests, since some of its rows contradict its journal, and writes that no other replica"
-                    + " confirmed may have used them. Copy aside the data of a replica that is down and start it, or restore the cluster";
+                    + " confirmed may have used them. Start a replica that is down, and force a quorum on it if it cannot catch up."
+ + " If there is none, restore the cluster";
         if (!proof.wrongRows().isEmpty())
             return "it refuses requests that need some of its rows, since those contradict its journal. Run payledger verify";
         if (proof.isAwaited() && replica.status().phase() == Phase.LEADING)

@@ -58,8 +58,8 @@ final class HostParts {
                 () -> clusterVersion.getAsInt() >= RuleVersion.V0_9.number());
         batches = new Batches(number, peers.self(), loop, state, clock, clusterVersion, timekeeper, replica::status);
         soundTime = new SoundTime(replica::status);
-        crossCheck = new CrossCheck(number, loop, peers, replica);
         proof = new Proof(number, loop, state, replica, checks, this::isContested);
+        crossCheck = new CrossCheck(number, loop, peers, replica, this::hasFinding, proof::whenProved);
         polls = new ReplyVerifier(number, peers.self(), loop, replica, crossCheck, proof);
         opinions = new ReplyAttester(loop, state, replica);
         rehearsals = new Rehearsals(state, replica, proof::wrongRows, unvouched);
@@ -74,6 +74,20 @@ final class HostParts {
 
     boolean isContested() {
         return fitness.isSuspect() || crossCheck.inDispute() || polls.problem() != null;
+    }
+
+    /**
+     * A copy may overwrite the only sound replica, so none is made of writes that may have used a wrong row. A checkpoint records
+     * both such writes and the lack of a proof, so after a restart they wait for the check or for another replica's word.
+     */
+    boolean mayBeCopied() {
+        if (replica.status().members().size() == 1) return true;
+        if (rehearsals.comeTooLate() || (crossCheck.inDispute() && hasFinding())) return false;
+        return !unvouched.exist() || state.isProved() || proof.hasSecondSource() || proof.hurry();
+    }
+
+    private boolean hasFinding() {
+        return fitness.isSuspect() || !proof.wrongRows().isEmpty();
     }
 
     void forgetState(long index) {

@@ -1,6 +1,7 @@
 package org.payledger.storage.lsm;
 
 import java.util.concurrent.atomic.AtomicLong;
+import org.payledger.ledger.store.ChangedRow;
 import org.payledger.ledger.store.Integrity;
 
 /** The {@link Integrity} of one {@link Forest}. */
@@ -51,10 +52,10 @@ final class FaultCount implements Integrity {
     }
 
     /** Counts a fault, and returns what the read must throw. */
-    RuntimeException readWrongRow(String table) {
+    ChangedRow readWrongRow() {
+        if (!hasReadWrongRow) doubt();
         hasReadWrongRow = true;
-        doubt();
-        return new IllegalStateException("a row of " + table + " has changed in memory");
+        return new ChangedRow();
     }
 
     @Override

@@ -1,7 +1,7 @@
 package org.payledger.storage.lsm;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -14,6 +14,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.payledger.ledger.store.ChangedRow;
 import org.payledger.ledger.store.Integrity.Handover;
 import org.payledger.ledger.store.RowHash;
 import org.payledger.ledger.store.Slice;
@@ -99,8 +100,8 @@ final class IntegrityTest {
         try (StoreView checked = store.checkedView(); StoreView plain = store.view()) {
             for (StoreReader reader : List.of(store, checked)) {
                 assertThat(reader.get(table, key(8))).isNotNull();
-                assertThatIllegalStateException().isThrownBy(() -> reader.get(table, key(7)));
-                assertThatIllegalStateException().isThrownBy(() -> reader.scan(table, Bytes.NONE, (_, _) -> true));
+                assertThatExceptionOfType(ChangedRow.class).isThrownBy(() -> reader.get(table, key(7)));
+                assertThatExceptionOfType(ChangedRow.class).isThrownBy(() -> reader.scan(table, Bytes.NONE, (_, _) -> true));
             }
             assertThat(plain.get(table, key(7))).isNull();
         }

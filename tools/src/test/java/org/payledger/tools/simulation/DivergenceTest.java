@@ -23,7 +23,6 @@ import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.keys.ReservationRow;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.store.Table;
-import org.payledger.testkit.KnownIssue;
 
 /** The other replicas outvote one with a wrong row. */
 final class DivergenceTest extends DivergenceScript {
@@ -140,17 +139,16 @@ final class DivergenceTest extends DivergenceScript {
         cluster.demand("a cluster that is well", cluster::isWell);
 
         assertUnanswered(gateway -> gateway.find(transfer.id()));
-        assertUnanswered(reversal("second"));
+        cluster.invariants.excuse(copy, Invariants.Excuse.ROTTEN);
+        var second = start(reversal("second"));
         cluster.scheduler.runFor(Duration.ofMinutes(1));
-        assertThat(cluster.ids()).allMatch(id -> String.valueOf(host(id).fitness().problem()).contains("no majority"));
-        var right = host(sound).locally((shard, _) -> shard.status().lastPosition());
-        var wrong = host(leader).locally((shard, _) -> shard.status().lastPosition());
-        cluster.demand("their journals", () -> right.isDone() && wrong.isDone());
-        assertThat(right.join()).as("the sound journal lacks the second reversal").isLessThan(wrong.join());
+        assertThat(second.exceptionally(_ -> null).join() instanceof Outcome.Applied).isFalse();
+        assertThat(cluster.ids()).allMatch(id -> host(id).replica().origin().node() == sound);
+        assertThat(reverse("second")).isInstanceOf(Outcome.Refused.class);
+        assertRepaired();
     }
 
     @Test
-    @KnownIssue(symptom = "\\[the leader's problem\\] .*no majority has yet said which is right")
     void aReplicaWithAFindingOfItsOwnGivesWayToACopyAndItsSource() {
         int wrong = (leader + 2) % 3;
         copyFromTheLeader((leader + 1) % 3);

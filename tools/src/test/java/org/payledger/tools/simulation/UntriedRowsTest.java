@@ -13,6 +13,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.Metadata;
@@ -169,6 +170,19 @@ final class UntriedRowsTest extends DivergenceScript {
     }
 
     @Test
+    @KnownIssue(symptom = "the payee's balances")
+    void aShardGoesOnAfterAWriteHasUsedAWrongRowAsItsLastSoundReplicaDied() {
+        keepBobsSpentBalance();
+        copyFromTheLeader(followers.getFirst());
+        cluster.machine(followers.getLast()).kill();
+        assertUnanswered(bobPays("again", 400));
+        cluster.scheduler.runFor(Duration.ofMinutes(1));
+        assertThat(answersOf(List.of(start(gateway -> gateway.account("ann")))).stream()
+                .map(account -> account.orElseThrow().available().longValueExact())).as("the payee's balances")
+                .containsExactly(1_000L);
+    }
+
+    @Test
     void aCheckpointOfAWriteThatIsConfirmedLaterStopsNoShard() {
         keepBobsSpentBalance();
         copyFromTheLeader(followers.getFirst());
@@ -184,26 +198,35 @@ final class UntriedRowsTest extends DivergenceScript {
     }
 
     @Test
-    void theStatusSaysWhatToDoOnceTheSoundReplicaIsBack() {
+    void bothGiveWayOnceTheSoundReplicaIsBack() {
         keepBobsSpentBalance();
         copyFromTheLeader(followers.getFirst());
         cluster.machine(followers.getLast()).kill();
         assertUnanswered(bobPays("again", 400));
+        cluster.invariants.excuse(followers.getFirst(), Invariants.Excuse.ROTTEN);
         cluster.start(followers.getLast());
-        cluster.scheduler.runFor(Duration.ofSeconds(20));
-        assertThat(host(cluster.leadersOf(0).getFirst()).fitness().problem()).contains("force a quorum");
+        cluster.scheduler.runFor(Duration.ofMinutes(1));
+        assertThat(cluster.ids()).allMatch(id -> host(id).replica().origin().node() == followers.getLast());
+        assertThat(call(bobPays("again", 400))).isInstanceOf(Outcome.Refused.class);
+        assertThat(balanceOfBob()).isZero();
+        assertThat(call(gateway -> gateway.account("ann")).orElseThrow().available().longValueExact()).isEqualTo(1_000);
     }
 
-    @Test
-    @KnownIssue(symptom = "the sound replica has become a copy.*but was true")
-    void aSoundReplicaThatReturnsLateIsNotOverwrittenByTheWrongRow() {
-        int sound = stopTheShardFarAheadOfItsSoundReplica(false);
+    @ParameterizedTest
+    @CsvSource({"false,false", "true,false", "false,true"})
+    void aSoundReplicaThatReturnsLateIsNotOverwrittenByTheWrongRow(boolean hasArchive, boolean allStartTogether) {
+        int sound = stopTheShardFarAheadOfItsSoundReplica(hasArchive);
+        List<Integer> twins = List.of(leader, followers.getFirst());
+        if (allStartTogether) {
+            twins.forEach(node -> cluster.machine(node).kill());
+            twins.forEach(cluster::start);
+        }
         cluster.start(sound);
         cluster.scheduler.runFor(Duration.ofMinutes(1));
         assertThat(host(sound).replica().origin().isCopy()).as("the sound replica has become a copy").isFalse();
+        assertForcingItMendsTheShard(sound, () -> {});
     }
 
-    /** The runbook's way around that. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aKeptCopyOfThatReplicaCanBeForced(boolean hasArchive) {
@@ -211,8 +234,12 @@ final class UntriedRowsTest extends DivergenceScript {
         var kept = cluster.machine(sound).disk().snapshot();
         cluster.start(sound);
         cluster.scheduler.runFor(Duration.ofMinutes(1));
+        assertForcingItMendsTheShard(sound, () -> cluster.machine(sound).disk().restore(kept));
+    }
+
+    private void assertForcingItMendsTheShard(int sound, Runnable whileStopped) {
         cluster.ids().forEach(node -> cluster.machine(node).kill());
-        cluster.machine(sound).disk().restore(kept);
+        whileStopped.run();
         cluster.invariants.excuseLoss(sound);
         cluster.lostWrites = true;
         cluster.start(sound);

@@ -13,6 +13,7 @@ import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.shard.ComparedQueries;
 import org.payledger.ledger.shard.Reading.Answered;
 import org.payledger.ledger.shard.Reading.Cut;
+import org.payledger.ledger.store.ChangedRow;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.runtime.Loop;
 import org.payledger.server.host.log.Cadence;
@@ -368,7 +369,8 @@ public final class Reads {
             @Override
             @SuppressWarnings("ReferenceEquality")
             public void failed(Throwable failure) {
-                boolean anotherMayAnswer = (open != null && open != state.ifOpen()) || replica.reportFault(failure);
+                boolean anotherMayAnswer = (open != null && open != state.ifOpen()) || failure instanceof ChangedRow
+ || replica.reportFault(failure);
                 if (!anotherMayAnswer) LOG.error("A read of shard {} failed", shard, failure);
                 refuse(anotherMayAnswer ? Refusal.NOT_LEADER : Refusal.OVERLOADED);
             }

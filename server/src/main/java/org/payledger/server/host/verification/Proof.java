@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Replica;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.store.ChangedRow;
 import org.payledger.ledger.store.Integrity;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.runtime.Loop;
@@ -34,13 +35,6 @@ public final class Proof implements ReplyVerifier.Fallback, FullCheck.Owner {
     public interface Check {
         /** Takes a short step on a worker, and returns whether every row has been checked. */
         boolean advance(StoreReader view);
-    }
-
-    /** A fault of the machine, and not of the code. */
-    private static final class WrongMemoryException extends RuntimeException {
-        WrongMemoryException() {
-            super("a row has changed in memory");
-        }
     }
 
     /** A check of a store's memory that no answer waits for yet. */
@@ -71,6 +65,7 @@ public final class Proof implements ReplyVerifier.Fallback, FullCheck.Owner {
     /** The store's after the last entry, and whether it was proved then. */
     private @Nullable Integrity seen;
     private boolean wasProved;
+    private boolean wasEverConfirmed;
     private @Nullable EarlyCheck early;
 
     /** @param isContested whether the audit has a finding, or another replica has lately had other digests or answers */
@@ -101,6 +96,11 @@ public final class Proof implements ReplyVerifier.Fallback, FullCheck.Owner {
         return company == Company.CONFIRMS;
     }
 
+    /** Whether it has given an answer from this state, and a replica of another origin stood beside it for the latest. */
+    public boolean hasSecondSource() {
+        return wasEverConfirmed && company != Company.NONE;
+    }
+
     /** Whether an answer that may be given now also shows that no earlier entry has used a wrong row. */
     public boolean vouchesForAll() {
         return isConfirmed() || (!isAwaited() && wrongRows.isEmpty());
@@ -118,6 +118,7 @@ public final class Proof implements ReplyVerifier.Fallback, FullCheck.Owner {
     public void restart() {
         wrongRows = new WrongRows();
         enter(Company.CONFIRMS);
+        wasEverConfirmed = false;
         latest = null;
         if (fullCheck != null) fullCheck.cancel();
         fullCheck = null;
@@ -125,13 +126,17 @@ public final class Proof implements ReplyVerifier.Fallback, FullCheck.Owner {
 
     /** Call it before each entry. The exception halts the replica, which then loads its rows from its files or its peers. */
     public void requireSoundMemory() {
-        if ((fullCheck != null && fullCheck.missedAFault) || state.integrity().hasReadWrongRow())
-            throw new WrongMemoryException();
+        if ((fullCheck != null && fullCheck.missedAFault) || mustLoadRowsAgain()) throw new ChangedRow();
+    }
+
+    /** A replica with findings goes on refusing what needs its wrong rows. A mending must be able to read them all. */
+    private boolean mustLoadRowsAgain() {
+        return state.integrity().hasReadWrongRow() && (wrongRows.isEmpty() || !state.get().shard().isSound());
     }
 
     /** Whether it stands alone, and its store has had a fault that only the next entry will act on. */
     public boolean hasNewFault() {
-        return company == Company.NONE && ((wasProved && !state.isProved()) || state.integrity().hasReadWrongRow());
+        return company == Company.NONE && ((wasProved && !state.isProved()) || mustLoadRowsAgain());
     }
 
     /** Sees to it that the store has a proof, and that its last checkpoint says so only if it has. Call it after each entry. */
@@ -196,6 +201,13 @@ public final class Proof implements ReplyVerifier.Fallback, FullCheck.Owner {
         return wait != null && (wait.over.isDone() || wait.hasFailed);
     }
 
+    /** Has the rows checked with no rests, and says whether that has ended. */
+    public boolean hurry() {
+        boolean hasEnded = prepare();
+        if (fullCheck != null && !hasEnded) fullCheck.isHurried = true;
+        return hasEnded;
+    }
+
     /** Runs a task once every row has been found to match the journal, which may be never. */
     public void whenProved(Runnable task) {
         await().checked.thenAccept(isChecked -> {
@@ -210,11 +222,13 @@ public final class Proof implements ReplyVerifier.Fallback, FullCheck.Owner {
 
     @Override
     public void confirmedByAnother() {
+        wasEverConfirmed = true;
         enter(Company.CONFIRMS);
     }
 
     @Override
     public void besideAnotherRelease() {
+        wasEverConfirmed = true;
         keep(Company.ANOTHER_RELEASE);
     }
 
