@@ -1367,7 +1367,11 @@ paths:
       summary: Read 256 KiB of one of a cut's files (admin)
       parameters:
         - $ref: '#/components/parameters/id'
-        - {name: file, in: query, required: true, schema: {type: string}}
+        - name: file
+          in: query
+          required: true
+          description: '`state.hash` gives JSON instead. Its `is_cut` says whether the cut is ready. Its `hash` is that of the cut''s rows and records, or empty until they have been read. Its `origin` is the node whose work they are.'
+          schema: {type: string}
         - {name: part, in: query, schema: {type: integer, minimum: 0, default: 0}}
       responses:
         '200':

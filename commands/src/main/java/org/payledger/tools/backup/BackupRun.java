@@ -31,11 +31,12 @@ import org.payledger.tools.cli.MapAnswers;
 
 /**
  * Takes one backup. It picks a time just ahead of the ledger's, has one replica of each shard cut at that time, and
- * copies the cuts. After a failure it starts again with a later time and other replicas, and keeps what it copied.
+ * copies the cuts, which other replicas {@linkplain CutComparison confirm}. After a failure it starts again with a later time and other replicas, and keeps what it copied.
  */
 final class BackupRun {
     private static final int ATTEMPTS = 6;
     private static final Duration PATIENCE = Duration.ofSeconds(30);
+    private static final Duration RELEASE_WAIT = Duration.ofSeconds(1);
 
     private interface ShardTask<T> {
         T run(int shard) throws IOException, NodeFailure, InterruptedException;
@@ -106,6 +107,11 @@ final class BackupRun {
         }
         Map<Integer, String> cuts = new ConcurrentHashMap<>();
         Set<String> omitted = new ConcurrentSkipListSet<>();
+        List<CutComparison> comparisons = IntStream.range(0, shards)
+                .mapToObj(shard -> new CutComparison(copier.client(), shard, timeMicros, PATIENCE.plus(lead),
+                        nodes.get(shard),
+                        map.placements().get(shard).members().stream().map(id -> map.member(id).url()).toList()))
+                .toList();
         try {
             everyShard(shards, shard -> {
                 cuts.put(shard, copier.client().request(nodes.get(shard), shard, timeMicros).id());
@@ -114,6 +120,10 @@ final class BackupRun {
             List<RestorePoint.Cut> parts = everyShard(shards,
                     shard -> copier.copy(nodes.get(shard), map.rules().ledgerId(), shard, timeMicros,
                             PATIENCE.plus(lead), new ShardCopier.Omissions(makesDo, omitted::add)));
+            everyShard(shards, shard -> {
+                comparisons.get(shard).confirm(warn);
+                return true;
+            });
             if (map().slotsAfterMove().shards() > founded) throw shardsAreBeingAdded();
             // A shard records where its slots go before they arrive, and a snapshot counts every shard that is so named.
             if (shards < founded && ledger.snapshot().partitions() > shards) throw shardsAreBeingAdded();
@@ -123,6 +133,10 @@ final class BackupRun {
             omitted.forEach(reason -> warn.accept("Some old history cannot be copied: " + reason));
             return omitted.isEmpty() ? backup : backup.without(copier.vault().faultsOfHistory(backup));
         } finally {
+            comparisons.forEach(CutComparison::stop);
+            long deadline = System.nanoTime() + RELEASE_WAIT.toNanos();
+            for (CutComparison comparison : comparisons)
+                comparison.awaitReleases(deadline);
             for (Map.Entry<Integer, String> cut : cuts.entrySet()) {
                 copier.client().release(nodes.get(cut.getKey()), cut.getValue());
             }

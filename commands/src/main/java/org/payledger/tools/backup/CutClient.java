@@ -11,6 +11,8 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import org.payledger.server.backup.CutRoutes;
+import org.jspecify.annotations.Nullable;
+import org.payledger.server.backup.CutRoutes.CutHash;
 import org.payledger.server.backup.CutRoutes.CutState;
 import org.payledger.server.config.ConfigFiles;
 import org.payledger.tools.cli.HttpClients;
@@ -48,6 +50,18 @@ final class CutClient implements AutoCloseable {
         return ConfigFiles.MAPPER.readValue(send(node,
                 to(node, "").header("Content-Type", "application/json").POST(BodyPublishers.ofString(body))),
                 CutState.class);
+    }
+
+    /** Null if the node runs a release that makes none. */
+    @Nullable
+    CutHash hash(String node, String cut) throws NodeFailure, InterruptedException {
+        try {
+            return ConfigFiles.MAPPER.readValue(send(node, to(node, "/" + cut + "?file=" + CutRoutes.HASH)),
+                    CutHash.class);
+        } catch (NodeFailure e) {
+            if (String.valueOf(e.getMessage()).contains("not_found")) return null;
+            throw e;
+        }
     }
 
     byte[] read(String node, String cut, String file, int part) throws NodeFailure, InterruptedException {

@@ -47,6 +47,16 @@ public final class CutRoutes {
     public record CutState(String id, @Nullable String manifest,
             @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<Volume> volumes) {}
 
+    /** Read in place of a file, it gives a {@link CutHash}. A node of release 0.8.0 answers 404. */
+    public static final String HASH = "state.hash";
+
+    /**
+     * @param isCut whether the cut is ready
+     * @param hash of the rows and records in a cut's files, or empty until they have all been read
+     * @param origin the node whose work the replica's state is
+     */
+    public record CutHash(boolean isCut, String hash, int origin) {}
+
     private interface FileWork {
         Response run() throws IOException;
     }
@@ -116,6 +126,7 @@ public final class CutRoutes {
         if (name == null || !name.matches("[a-z0-9_-]{1,100}\\.[a-z]{1,20}")) {
             throw Problem.invalid("'file' must be the name of one of the cut's files");
         }
+        if (name.equals(HASH)) return Response.of(200, cuts.hashOf(request.parameter(), request.gateway().rules())).now();
         long offset = (long) query.integer("part", 0, Integer.MAX_VALUE, 0) * PART_BYTES;
         long position = VolumeFiles.positionOf(name).orElse(0);
         for (Volume volume : cuts.volumesOf(request.parameter())) {

@@ -1,7 +1,12 @@
 package org.payledger.server.backup;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.concurrent.CancellationException;
+import org.payledger.ledger.model.LedgerRules;
+import org.payledger.server.audit.StateHash;
+import org.payledger.storage.lsm.CheckpointReader;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +30,8 @@ public final class Cuts {
         volatile boolean released;
         volatile List<Volume> volumes = List.of();
         volatile @Nullable CompletableFuture<Void> export;
+        volatile int origin;
+        volatile @Nullable CompletableFuture<String> hash;
     }
 
     private final Path root;
@@ -52,6 +59,7 @@ public final class Cuts {
             if (cut.export != null || shard.cutAt(timeMicros,
                     () -> cuts.computeIfPresent(id, (_, wanted) -> {
                         wanted.volumes = new Catalogue(store).volumes();
+                        wanted.origin = host.replica().origin().node();
                         wanted.export = store.export(root.resolve(id));
                         return wanted;
                     }))) {
@@ -71,6 +79,33 @@ public final class Cuts {
     /** The volumes that a cut which is ready lists. */
     public List<Volume> volumesOf(String id) {
         return ready(id).volumes;
+    }
+
+    /** Begins to hash a cut once it is ready, or says what has come of that. */
+    synchronized CutRoutes.CutHash hashOf(String id, LedgerRules rules) {
+        Cut cut = cuts.get(id);
+        if (cut == null) throw Problem.unavailable("the cut has gone");
+        cut.usedNanos = System.nanoTime();
+        if (!isReady(cut)) return new CutRoutes.CutHash(false, "", 0);
+        CompletableFuture<String> hash = cut.hash;
+        if (hash == null) {
+            hash = CompletableFuture.supplyAsync(() -> hash(id, cut, rules),
+                    task -> Thread.ofPlatform().name("backup-hash").daemon().start(task));
+            cut.hash = hash;
+        }
+        if (hash.isCompletedExceptionally())
+            throw Problem.unavailable("the cut cannot be read: " + hash.exceptionNow().getMessage());
+        return new CutRoutes.CutHash(true, hash.getNow(""), cut.origin);
+    }
+
+    private String hash(String id, Cut cut, LedgerRules rules) {
+        try (var files = new CheckpointReader(root.resolve(id))) {
+            return StateHash.of(files, rules, () -> {
+                if (!cut.equals(cuts.get(id))) throw new CancellationException("the cut has gone");
+            });
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private Cut ready(String id) {

@@ -1,6 +1,8 @@
 package org.payledger.server.shipping;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import org.payledger.ledger.store.Integrity;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -111,12 +113,18 @@ final class Archivist {
                 return Optional.<Export>empty();
             return Optional.of(new Export(new Checkpoint.Name(mark.index(), shard.clock(), wanted.chunk()),
                     new Checkpoint(mark, shard.forcings(), self, null, List.of(), volumesIn(store)),
-                    store.export(state)));
+                    store.export(state).thenRun(() -> requireNoFault(host, store.integrity()))));
         }).exceptionally(_ -> Optional.empty()).thenCompose(found -> found.map(export -> export.written
                 .thenCompose(_ -> loop.offload(Loop.Workers.BACKGROUND, () -> {
                     CheckpointUpload.run(archive, wanted.stretch(), export.name, export.described, state);
                     return new Notice.Answer(Notice.State.DONE, prune(archive, destination, wanted, export.name));
                 }))).orElse(CompletableFuture.completedFuture(Notice.Answer.UNABLE)));
+    }
+
+    /** The export has read back each file that it wrote. After a fault, the leader asks another replica. */
+    private static void requireNoFault(ShardHost host, Integrity rows) {
+        if (rows.faults() > 0 && !rows.isProved() && host.replica().status().members().size() > 1)
+            throw new UncheckedIOException(new IOException("its rows are in doubt"));
     }
 
     /** An earlier release could not read a checkpoint that lists them. */

@@ -317,6 +317,11 @@ class ShardHostTest {
         }
 
         @Override
+        public void giveUpState(String reason) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
         public void reportDamage(String reason) {
             throw new AssertionError(reason);
         }

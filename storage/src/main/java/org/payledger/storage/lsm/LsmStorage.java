@@ -169,7 +169,11 @@ public final class LsmStorage implements Storage {
 
     @Override
     public byte @Nullable [] readJournal(Path checkpoint, long position) throws IOException {
-        return CheckpointJournal.read(checkpoint, position);
+        try (var files = new CheckpointReader(checkpoint)) {
+            return position < 1 || position > files.lastPosition() ? null : files.read(position);
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
+        }
     }
 
     private LsmStore open(Path directory, Workers workers, @Nullable Path checkpoint) {

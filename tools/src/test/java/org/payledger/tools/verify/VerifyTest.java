@@ -100,6 +100,29 @@ class VerifyTest {
         }
     }
 
+    /** A first backup takes shard 0 from its first replica. */
+    @Test
+    void aBackupHoldsNoBalanceThatOnlyItsSourceHas() throws IOException, InterruptedException {
+        Path vault = scratch.resolve("vault");
+        try (TestCluster cluster = TestCluster.start(scratch.resolve("cluster"), 3, 1)) {
+            LocalCluster nodes = cluster.nodes();
+            cluster.client().build().createAccount(NewAccount.customer("bob", "USD", 900)).join().orThrow();
+            nodes.stop(0);
+            forge(nodes.directory(0), record -> record, _ -> {}, store -> addToBalance(store, "bob", 5000));
+            nodes.start(0);
+            nodes.awaitReady();
+            TestCluster.Run run = TestCluster.command("backup", "--dir", nodes.root().toString(), "--to",
+                    vault.toString());
+            assertThat(run.status()).as("%s", run).isZero();
+        }
+        Path restored = scratch.resolve("restored");
+        assertThat(TestCluster.command("restore", "--dir", restored.toString(), "--from", vault.toString(),
+                "127.0.0.1:" + LocalCluster.freePorts(2)).status()).isZero();
+        try (TestCluster cluster = TestCluster.start(restored)) {
+            assertThat(cluster.run("verify")).contains("The ledger is correct.");
+        }
+    }
+
     @Test
     void aRecordThatIsRewrittenWithItsChainOnEveryReplicaIsFoundOnlyByAKeptHead()
             throws IOException, InterruptedException {
