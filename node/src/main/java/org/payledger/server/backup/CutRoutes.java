@@ -126,7 +126,8 @@ public final class CutRoutes {
         if (name == null || !name.matches("[a-z0-9_-]{1,100}\\.[a-z]{1,20}")) {
             throw Problem.invalid("'file' must be the name of one of the cut's files");
         }
-        if (name.equals(HASH)) return Response.of(200, cuts.hashOf(request.parameter(), request.gateway().rules())).now();
+        if (name.equals(HASH))
+            return Response.of(200, cuts.hashOf(request.parameter(), request.gateway().rules())).now();
         long offset = (long) query.integer("part", 0, Integer.MAX_VALUE, 0) * PART_BYTES;
         long position = VolumeFiles.positionOf(name).orElse(0);
         for (Volume volume : cuts.volumesOf(request.parameter())) {

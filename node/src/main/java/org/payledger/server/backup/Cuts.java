@@ -3,21 +3,21 @@ package org.payledger.server.backup;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.concurrent.CancellationException;
-import org.payledger.ledger.model.LedgerRules;
-import org.payledger.server.audit.StateHash;
-import org.payledger.storage.lsm.CheckpointReader;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.protocol.Volume;
 import org.payledger.ledger.shard.state.Catalogue;
+import org.payledger.server.audit.StateHash;
 import org.payledger.server.host.ShardHost;
 import org.payledger.server.http.Problem;
 import org.payledger.storage.files.Disk;
+import org.payledger.storage.lsm.CheckpointReader;
 
 /** The cuts that this node holds or waits for. They are hard links, and do not survive a restart. Thread-safe. */
 public final class Cuts {

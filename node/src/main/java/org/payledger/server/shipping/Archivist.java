@@ -2,7 +2,6 @@ package org.payledger.server.shipping;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import org.payledger.ledger.store.Integrity;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -16,6 +15,7 @@ import org.payledger.ledger.protocol.Volume;
 import org.payledger.ledger.shard.state.Catalogue;
 import org.payledger.ledger.shard.state.Header;
 import org.payledger.ledger.shard.state.RuleVersion;
+import org.payledger.ledger.store.Integrity;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.runtime.Loop;
 import org.payledger.server.archive.Checkpoint;

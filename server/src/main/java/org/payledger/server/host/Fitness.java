@@ -100,7 +100,7 @@ public final class Fitness {
         if (!proof.wrongRows().isEmpty() && isStopped)
             return "it refuses all requests, since some of its rows contradict its journal, and writes that no other replica"
                     + " confirmed may have used them. Start a replica that is down, and force a quorum on it if it cannot catch up."
- + " If there is none, restore the cluster";
+                    + " If there is none, restore the cluster";
         if (!proof.wrongRows().isEmpty())
             return "it refuses requests that need some of its rows, since those contradict its journal. Run payledger verify";
         if (proof.isAwaited() && replica.status().phase() == Phase.LEADING)

@@ -203,7 +203,8 @@ final class WritePath implements Proposals.Log, ReadAhead.Log {
      * applied from those rows for good, even if it withholds the answer.
      */
     private boolean mayLackProof(Access access) {
-        return parts.proof.isAwaited() || parts.proof.hasNewFault() || (!hasAnswered && access != Access.READ && parts.polls.hasFollowers());
+        return parts.proof.isAwaited() || parts.proof.hasNewFault()
+                || (!hasAnswered && access != Access.READ && parts.polls.hasFollowers());
     }
 
     /**

@@ -101,7 +101,8 @@ final class IntegrityTest {
             for (StoreReader reader : List.of(store, checked)) {
                 assertThat(reader.get(table, key(8))).isNotNull();
                 assertThatExceptionOfType(ChangedRow.class).isThrownBy(() -> reader.get(table, key(7)));
-                assertThatExceptionOfType(ChangedRow.class).isThrownBy(() -> reader.scan(table, Bytes.NONE, (_, _) -> true));
+                assertThatExceptionOfType(ChangedRow.class)
+                        .isThrownBy(() -> reader.scan(table, Bytes.NONE, (_, _) -> true));
             }
             assertThat(plain.get(table, key(7))).isNull();
         }

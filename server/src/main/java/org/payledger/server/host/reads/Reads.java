@@ -370,7 +370,7 @@ public final class Reads {
             @SuppressWarnings("ReferenceEquality")
             public void failed(Throwable failure) {
                 boolean anotherMayAnswer = (open != null && open != state.ifOpen()) || failure instanceof ChangedRow
- || replica.reportFault(failure);
+                        || replica.reportFault(failure);
                 if (!anotherMayAnswer) LOG.error("A read of shard {} failed", shard, failure);
                 refuse(anotherMayAnswer ? Refusal.NOT_LEADER : Refusal.OVERLOADED);
             }

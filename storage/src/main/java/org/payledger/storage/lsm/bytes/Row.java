@@ -49,7 +49,8 @@ public class Row {
     /** Whether its value and a key are what was written, as far as its checksum tells. */
     public final boolean isAsWritten(byte[] under, int offset, int length) {
         return checksum == NO_CHECKSUM
-                || (int) checksum == (int) RowHash.term(RowHash.of(under, offset, length, value, valueOffset, valueLength));
+                || (int) checksum == (int) RowHash
+                        .term(RowHash.of(under, offset, length, value, valueOffset, valueLength));
     }
 
     public final long prefix() {

@@ -219,7 +219,7 @@ public final class Memtable extends Counted {
             sum += term;
             key.set(row.key, row.keyOffset, row.keyLength);
             window.addresses[count] = add(UndoLog.LOADED, key, row.value, row.valueOffset, row.valueLength,
- (int) (row.checksum == Row.NO_CHECKSUM ? term : row.checksum));
+                    (int) (row.checksum == Row.NO_CHECKSUM ? term : row.checksum));
             window.places[count] = index.firstSlot(key.tag);
             window.tags[count++] = key.tag;
         }
