@@ -63,6 +63,8 @@ Each frame was rehearsed, and refused if a row that it read differed. These resu
 So it narrows the hole and cannot close it. No check on one machine can, since a row may go wrong between its last check and its use. It also needs memory for every row, which is at least 8 GB for a billion keys,
 and runs every request twice, on a node that has just lost its peers. Scans and the shard's own cache of payments were not covered. We judged that the likelier harm was to stop a shard's last copy.
 
+Release 0.9.0 [keeps a checksum in each row](a-checksum-for-each-row.md) instead.
+
 ## Cost
 
 Nothing while a second source answers. A real survivor with 4.3 million payments took 15 s over its pass, in one run on a machine with twice as much work as cores. Every seed of the simulation demands that the pass finds nothing.

@@ -16,3 +16,4 @@ Two other ways were weighed and not built: a count that is the same everywhere n
 
 **What is left.** A move's page of claims that meets 50,000 expired rows is still not confirmed, since each store drops those in its own time. Nor are the queries of background work, some of which use what only a leader remembers, or a backup's files.
 Neither was attempted. They act wrongly only on a row that is wrong on that one replica, and that neither the scrub nor a comparison has found yet.
+[Release 0.9.0 confirms them](background-work-reads-one-replica.md).

@@ -140,6 +140,18 @@ final class SoleSourceTest extends DivergenceScript {
     }
 
     @Test
+    @KnownIssue(symptom = "\\[a sound account's balance\\]")
+    void aShardServesIfOnlyItsLeaderHasCorrectedARow() {
+        int copy = (leader + 1) % 3;
+        copyFromTheLeader(copy);
+        forget(copy);
+        cluster.machine((leader + 2) % 3).kill();
+        assertUnanswered(gateway -> gateway.find(transfer.id()));
+        cluster.scheduler.runFor(Duration.ofMinutes(1));
+        assertThatCode(this::balanceOfBob).as("a sound account's balance").doesNotThrowAnyException();
+    }
+
+    @Test
     void aForcedSurvivorShowsNoWrongRow() {
         forget(leader);
         force();
