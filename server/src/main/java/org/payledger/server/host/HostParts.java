@@ -77,13 +77,13 @@ final class HostParts {
     }
 
     /**
-     * A copy may overwrite the only sound replica, so none is made of writes that may have used a wrong row. A checkpoint records
-     * both such writes and the lack of a proof, so after a restart they wait for the check or for another replica's word.
+     * A copy may overwrite the only sound replica, so none is made of writes that may have used a wrong row. A leader with such
+     * writes and no proof may only have yet to find the row. Unless it serves it cannot look, and the shard may need the copy to go on.
      */
     boolean mayBeCopied() {
         if (replica.status().members().size() == 1) return true;
-        if (rehearsals.comeTooLate() || (crossCheck.inDispute() && hasFinding())) return false;
-        return !unvouched.exist() || state.isProved() || proof.hasSecondSource() || proof.hurry();
+        if (rehearsals.comeTooLate() || state.finding.exists() || (crossCheck.inDispute() && hasFinding())) return false;
+        return !leads() || !unvouched.exist() || state.isProved() || proof.hasSecondSource() || proof.hurry();
     }
 
     private boolean hasFinding() {

@@ -203,7 +203,7 @@ final class WritePath implements Proposals.Log, ReadAhead.Log {
      * applied from those rows for good, even if it withholds the answer.
      */
     private boolean mayLackProof(Access access) {
-        return parts.proof.isAwaited() || parts.proof.hasNewFault()
+        return parts.proof.isAwaited() || (parts.proof.hasNewFault() && parts.crossCheck.replicas() > 1)
                 || (!hasAnswered && access != Access.READ && parts.polls.hasFollowers());
     }
 
@@ -259,6 +259,7 @@ final class WritePath implements Proposals.Log, ReadAhead.Log {
 
     private void noteApplied(long index, Batch batch, Shard shard, boolean hasUntriedOutcome) {
         parts.unvouched.applied(shard.clock(), shard.digest(), hasUntriedOutcome);
+        parts.state.finding.update(parts.rehearsals.comeTooLate(), shard.clock(), parts.unvouched.vouchedTime());
         parts.crossCheck.add(shard.clock(), shard.digest());
         parts.soundTime.applied(index, batch, shard);
         parts.lagMicros = shard.lagMicros();

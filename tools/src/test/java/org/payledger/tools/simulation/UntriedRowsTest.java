@@ -213,13 +213,13 @@ final class UntriedRowsTest extends DivergenceScript {
     }
 
     @ParameterizedTest
-    @CsvSource({"false,false", "true,false", "false,true"})
-    void aSoundReplicaThatReturnsLateIsNotOverwrittenByTheWrongRow(boolean hasArchive, boolean allStartTogether) {
+    @CsvSource({"false,0", "true,0", "false,1", "false,2"})
+    void aSoundReplicaThatReturnsLateIsNotOverwrittenByTheWrongRow(boolean hasArchive, int startingWithIt) {
         int sound = stopTheShardFarAheadOfItsSoundReplica(hasArchive);
         List<Integer> twins = List.of(leader, followers.getFirst());
-        if (allStartTogether) {
+        if (startingWithIt > 0) {
             twins.forEach(node -> cluster.machine(node).kill());
-            twins.forEach(cluster::start);
+            twins.subList(0, startingWithIt).forEach(cluster::start);
         }
         cluster.start(sound);
         cluster.scheduler.runFor(Duration.ofMinutes(1));
@@ -238,7 +238,7 @@ final class UntriedRowsTest extends DivergenceScript {
     }
 
     private void assertForcingItMendsTheShard(int sound, Runnable whileStopped) {
-        cluster.ids().forEach(node -> cluster.machine(node).kill());
+        cluster.ids().stream().filter(node -> cluster.up(node) != null).forEach(node -> cluster.machine(node).kill());
         whileStopped.run();
         cluster.invariants.excuseLoss(sound);
         cluster.lostWrites = true;

@@ -30,6 +30,7 @@ public final class ShardState {
 
     public record Open(Shard shard, DurableStore store) {}
 
+    public final StoredFinding finding;
     private final Storage storage;
     private final Loop loop;
     private final Path directory;
@@ -44,6 +45,7 @@ public final class ShardState {
         this.loop = loop;
         this.directory = directory;
         this.shards = shards;
+        finding = new StoredFinding(directory.resolve("finding"), loop);
     }
 
     /** Null until the first restore, and while another runs. */
@@ -80,6 +82,7 @@ public final class ShardState {
         DurableStore store = old == null ? openStore(checkpoint) : old.store();
         try {
             if (old != null && checkpoint != null) store.restore(checkpoint);
+            finding.load();
             Shard shard = shards.apply(store);
             shard.countWith(count -> onWorker(store, count));
             open = new Open(shard, store);
