@@ -19,3 +19,4 @@ For backups we first meant to rely on the store's proof, which costs nothing. Bu
 
 **What is left.** A follower that meets 50,000 expired rows where its leader met fewer says that it cannot answer. If all do, the leader's proof stands in, as for a sole source.
 A checkpoint in the archive, and so a backup into the archive, rests on its replica's own sums. A comparison there would read the whole shard on two replicas for each checkpoint, and we did not build it.
+`UntriedRowsTest.theArchiveHoldsNoRowThatOnlyItsUploaderHasThoughItsSumsAddUp` shows it.

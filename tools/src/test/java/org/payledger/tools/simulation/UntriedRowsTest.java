@@ -21,6 +21,8 @@ import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.shard.state.RowKeys;
+import org.payledger.ledger.store.RowHash;
+import org.payledger.ledger.store.Slice;
 import org.payledger.ledger.store.Table;
 import org.payledger.server.archive.RestorePoint;
 import org.payledger.server.cluster.ClusterMap;
@@ -180,6 +182,24 @@ final class UntriedRowsTest extends DivergenceScript {
         assertThat(answersOf(List.of(start(gateway -> gateway.account("ann")))).stream()
                 .map(account -> account.orElseThrow().available().longValueExact())).as("the payee's balances")
                 .containsExactly(1_000L);
+    }
+
+    @Test
+    @KnownIssue(symptom = "the payee's restored balance.*but was: 500")
+    void theArchiveHoldsNoRowThatOnlyItsUploaderHasThoughItsSumsAddUp() throws IOException {
+        byte[] key = RowKeys.account("ann");
+        var before = host(leader).locally((_, store) -> requireNonNull(store.get(Table.ACCOUNTS, key)));
+        call(bobPays("all", 500));
+        byte[] row = before.join();
+        alter(leader, store -> store.write(Table.ACCOUNTS, key, key.length, row, 0, row.length,
+                RowHash.of(key, 0, key.length, row, 0, row.length), Slice.NOWHERE));
+        var changed = requireNonNull(cluster.up(leader)).change(map -> map.withArchive(Bucket.SETTINGS));
+        cluster.demand("an archived checkpoint", () -> !cluster.bucket.store.namesWith(".manifest").isEmpty());
+        cluster.scheduler.runFor(Duration.ofSeconds(10));
+        assertThat(changed).isCompleted();
+        RestorePoint newest = cluster.bucket.planner(cluster.map()).orElseThrow().newest().point();
+        assertThat(ArchiveScript.balanceAt(cluster.bucket.store, newest, _ -> {})).as("the payee's restored balance")
+                .isEqualTo(1_000);
     }
 
     @Test
