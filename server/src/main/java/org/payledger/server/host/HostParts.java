@@ -82,7 +82,8 @@ final class HostParts {
      */
     boolean mayBeCopied() {
         if (replica.status().members().size() == 1) return true;
-        if (rehearsals.comeTooLate() || state.finding.exists() || (crossCheck.inDispute() && hasFinding())) return false;
+        if (rehearsals.comeTooLate() || state.finding.exists() || (crossCheck.inDispute() && hasFinding()))
+            return false;
         return !leads() || !unvouched.exist() || state.isProved() || proof.hasSecondSource() || proof.hurry();
     }
 
