@@ -17,7 +17,8 @@ Our first version halted at every failed read. A replica that has findings reads
 
 ## Cost
 
-BENCH
+Three nodes with three shards shared 32 cores, and took batches of payments flat out for 10 s, alternating three times. They made 349,000-513,000 a second before (median 465,000),
+and 462,000-487,000 after (median 468,000). The slowest run was disturbed by its host. No cost shows, but one of a few percent is not ruled out. A sole source was not timed.
 
 ## What is left
 
