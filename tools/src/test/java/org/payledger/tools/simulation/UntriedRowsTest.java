@@ -190,6 +190,7 @@ final class UntriedRowsTest extends DivergenceScript {
         byte[] key = RowKeys.account("ann");
         var before = host(leader).locally((_, store) -> requireNonNull(store.get(Table.ACCOUNTS, key)));
         call(bobPays("all", 500));
+        copyFromTheLeader(followers.getFirst());
         byte[] row = before.join();
         alter(leader, store -> store.write(Table.ACCOUNTS, key, key.length, row, 0, row.length,
                 RowHash.of(key, 0, key.length, row, 0, row.length), Slice.NOWHERE));
