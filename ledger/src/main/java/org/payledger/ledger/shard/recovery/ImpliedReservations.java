@@ -158,13 +158,13 @@ public final class ImpliedReservations {
         return Math.clamp(SlotMap.SLOTS * RECORDS_PER_PAGE / (journal.lastPosition() + 1), 1, SlotMap.SLOTS);
     }
 
-    /** A result does not keep a slot that was this shard's. Its reservation is then among this shard's rows, even if the slot has left. */
     /** Where a page of the results after a time begins. The keys' horizon may have overtaken the cursor since the last page. */
     static byte[] resultsFrom(byte[] cursor, long after) {
         byte[] first = RowKeys.result(after + 1, new Digest(0, 0));
         return Arrays.compareUnsigned(cursor, first) > 0 ? cursor : first;
     }
 
+    /** A result does not keep a slot that was this shard's. Its reservation is then among this shard's rows, even if the slot has left. */
     private Reply tagged(byte[] cursor) {
         Rows.Page<ReservationRow> page = keys.live.page(cursor, slot -> slot < SlotMap.SLOTS);
         List<Parcel> reservations = new ArrayList<>();
