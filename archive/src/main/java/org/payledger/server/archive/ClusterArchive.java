@@ -37,6 +37,7 @@ public record ClusterArchive(ObjectStore store, String cluster) {
 
     private static final String PREFIX = "cluster-";
     private static final String ORIGIN = "origin";
+    private static final String STAMP = "identity-";
     private static final String REVOKED = "revoked/";
     private static final String MOVES = "moves/";
     private static final String FORMERS = "formers/";
@@ -118,11 +119,18 @@ public record ClusterArchive(ObjectStore store, String cluster) {
     }
 
     public boolean hasStamp(long identity) throws IOException {
-        return store.list(folder()).stream().anyMatch(each -> each.name().equals(stampOf(identity)));
+        return stamps().contains(identity);
+    }
+
+    /** The identities that it has had. There are several if its origin was lost before a map had recorded one. */
+    public List<Long> stamps() throws IOException {
+        return store.list(folder()).stream().map(ObjectStore.Listed::name)
+                .filter(name -> name.matches(STAMP + "[0-9a-f]{16}"))
+                .map(name -> HexFormat.fromHexDigitsToLong(name.substring(STAMP.length()))).toList();
     }
 
     private static String stampOf(long identity) {
-        return "identity-" + HexFormat.of().toHexDigits(identity);
+        return STAMP + HexFormat.of().toHexDigits(identity);
     }
 
     public void note(Move move) throws IOException {

@@ -29,10 +29,11 @@ record ArchiveUses(NodeDirectory directory) {
                 : List.of();
     }
 
-    /** Whether a node's notes agree with an archive that has this identity, and none of the shard's log. */
-    static boolean agreeWithEmpty(List<String> notes, long identity, int shard) {
+    /** Whether a node's notes agree with an archive that has had these identities, and none of the shard's log. */
+    static boolean agreeWithEmpty(List<String> notes, List<Long> identities, int shard) {
         return !notes.contains(uploadOf(shard))
-                && notes.stream().filter(name -> name.startsWith("archive-")).allMatch(nameOf(identity)::equals);
+                && notes.stream().filter(name -> name.startsWith("archive-"))
+                        .allMatch(identities.stream().map(ArchiveUses::nameOf).toList()::contains);
     }
 
     private void note(String name) throws IOException {

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -144,6 +145,29 @@ final class UnrecordedArchiveTest {
             cluster.ids().forEach(id -> cluster.machine(id).losePower());
 
             script.start(0, 1, 2);
+
+            assertThat(cluster.await(() -> !cluster.leadersOf(0).isEmpty(), Duration.ofSeconds(30))).as("a leader")
+                    .isTrue();
+        }
+    }
+
+    /** The nodes then begin it again with another identity, but it is still the store that they have used. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soDoesOneWhoseOriginAndLogAreDamaged(boolean hasLog) {
+        try (var archive = new ArchiveScript(Plan.calm())) {
+            Cluster cluster = archive.cluster;
+            cluster.ids().forEach(id -> archive.bucket.failing.put(id, 1.0));
+            archive.bucket.failing.remove((cluster.leadersOf(0).getFirst() + (hasLog ? 0 : 1)) % 3);
+            archive.script.runFor(10);
+            assertThat(requireNonNull(cluster.map().archive()).identity()).isNull();
+            assertThat(!archive.store.chunks().isEmpty()).isEqualTo(hasLog);
+            cluster.ids().forEach(id -> cluster.machine(id).losePower());
+            Stream.of("/origin", "/log/").flatMap(part -> archive.store.namesWith(part).stream())
+                    .forEach(name -> archive.store.objects.put(name, new SimulatedStore.Stored(new byte[9], 0)));
+            archive.bucket.failing.clear();
+
+            archive.script.start(0, 1, 2);
 
             assertThat(cluster.await(() -> !cluster.leadersOf(0).isEmpty(), Duration.ofSeconds(30))).as("a leader")
                     .isTrue();
