@@ -57,15 +57,18 @@ class StripeEarlyChargesTest extends StripeScript {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 3})
-    void anAuthorisationThatIsCapturedAfterTheKeyHasExpiredFindsItsPayment(int daysBeforeThePayment) {
+    @CsvSource({"0, true", "0, false", "3, true", "3, false"})
+    void anAuthorisationThatIsCapturedAfterTheKeyHasExpiredFindsItsPayment(int daysBeforeThePayment,
+            boolean allEvents) {
         Sale sale = rig.sale(LATE, 500).authorize();
         rig.push();
         rig.ledger.skip(Duration.ofDays(daysBeforeThePayment));
         String payment = rig.payByCard(LATE, 500);
         rig.expireKeys();
         sale.capture(500);
-        pushOnly("charge.captured");
+        if (allEvents) rig.push();
+        else
+            pushOnly("charge.captured");
         assertThat(rig.exceptions()).isEmpty();
         assertThat(rig.node.get("/v1/payments/" + payment).text("status") + " " + rig.node.balance(LATE))
                 .as("the payment").isEqualTo("succeeded 500");

@@ -149,27 +149,35 @@ class StripeHoldsTest extends StripeScript {
         assertThat(rig.exceptionKinds()).containsExactly("contradiction");
     }
 
-    @Test
-    void aChargeDoesNotLeaveTheExpiredKeyOfAnOlderHoldInSilence() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aChargeDoesNotLeaveTheExpiredKeyOfAnOlderHoldInSilence(boolean finalized)
+            throws IOException, InterruptedException {
         restart(true, false, RuleVersion.V0_8);
         rig.ledger.announce(RuleVersion.V0_8.number());
-        relabelFromTheExpiredKeyOfAnOpenHold();
+        Sale sale = chargeOfAnOpenHold();
+        if (finalized) rig.finalizeUpgrade();
+        relabelOnceTheKeyHasExpired(sale);
         assertThat(rig.exceptions()).asString().contains("void any hold");
     }
 
     @Test
     void aChargeStaysWithAnOpenHoldWhoseKeyHasExpired() {
-        relabelFromTheExpiredKeyOfAnOpenHold();
+        relabelOnceTheKeyHasExpired(chargeOfAnOpenHold());
         assertThat(rig.available("other")).isZero();
         assertThat(rig.exceptionKinds()).containsExactly("contradiction");
     }
 
-    private void relabelFromTheExpiredKeyOfAnOpenHold() {
+    private Sale chargeOfAnOpenHold() {
         Sale sale = rig.sale("long", 5000).pay();
         rig.push();
         rig.node.post("/v1/accounts", "{'id':'holder','kind':'merchant','currency':'USD'}");
         rig.node.keyed("/v1/holds", "long",
                 "{'processor':'stripe','merchant':'holder','amount':5000,'currency':'USD','expires_in':31000000}");
+        return sale;
+    }
+
+    private void relabelOnceTheKeyHasExpired(Sale sale) {
         rig.expireKeys();
         sale.relabel(Map.of("payledger_payment", rig.payByCard("other", 5000)));
         rig.push();
