@@ -6,10 +6,12 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Charge;
+import org.payledger.ledger.model.tracking.PaymentView;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.server.http.Problem;
 import org.payledger.server.routing.BackgroundGateway;
@@ -40,6 +42,18 @@ record Docket(BackgroundGateway ledger, ChargeFiles files, boolean ignoreUnnamed
         if (!file.payment.isEmpty()) return;
         Stream<String> closed = file.all().stream().filter(one -> wasClosed(file, one)).map(Adjustment::id);
         file.closed = Stream.concat(file.closed.stream(), closed).distinct().limit(ChargeFile.MAX_ENTRIES).toList();
+        if (file.closed.isEmpty() || ledger.gateway().clusterVersion() < Gateway.VERSION_9) return;
+        Set<String> booked = booked(file);
+        file.closed = file.closed.stream().filter(id -> !booked.contains(id)).toList();
+    }
+
+    /** The refunds and disputes that a payment has taken under another name, so that only their copies were closed. */
+    private Set<String> booked(ChargeFile file) {
+        var naming = new Naming(ledger, file);
+        return new KnownCharges(ledger).candidates(file, files).payments().stream()
+                .flatMap(payment -> naming.find(payment.text()).stream())
+                .flatMap(payment -> payment.view().lines().stream()).filter(PaymentView.Line::reported)
+                .map(PaymentView.Line::idAtProcessor).collect(Collectors.toSet());
     }
 
     private boolean wasClosed(ChargeFile file, Adjustment one) {

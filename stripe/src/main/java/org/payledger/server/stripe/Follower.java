@@ -15,6 +15,7 @@ import org.payledger.ledger.gateway.notices.ChargeStore.Saving;
 import org.payledger.ledger.gateway.notices.Delivery;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.Ids;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.server.api.Notification;
@@ -51,6 +52,7 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
                 continue;
             }
             if (file.name != null && file.lacksPayment()) docket().takeWaiting(file);
+            compareHoldWithNotifiedKeys(file);
             if (sighting.name() != null) file.guess = null;
             if (sighting.endsIntentThatLeft(file, new Naming(ledger, file)::meansNone))
                 return follow(sighting.withoutCharge());
@@ -98,6 +100,13 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
             return agrees && complaints.isEmpty() ? result : Result.EXCEPTION;
         }
         throw Docket.contended();
+    }
+
+    /** While the hold was open, such a key could still have been its capture's. */
+    private void compareHoldWithNotifiedKeys(ChargeFile file) {
+        if (file.lacksPayment() || file.id.isEmpty() || !file.payment.startsWith(Ids.HOLD)) return;
+        files.leadsOf(ledger, file.id).stream().filter(PaymentName::byKey)
+                .forEach(new Naming(ledger, file)::compareWith);
     }
 
     /** Call it once the file is saved. A notification that has come since the search may have read the file too early. */
@@ -258,10 +267,12 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
     }
 
     /** Whichever name makes a payment, its notification confirms that. So all else must be there too, until the charge has its own. */
-    private static Stream<PaymentName> otherNames(ChargeFile file) {
+    private Stream<PaymentName> otherNames(ChargeFile file) {
         Candidates found = file.candidates;
         if (found == null) return Stream.empty();
         if (file.lacksPayment()) return found.provisional().stream();
+        // A node of release 0.8.0 would not send that payment a dispute's win.
+        if (!hasVersion9()) return Stream.empty();
         return Stream.concat(found.payments().stream(), found.provisional().stream())
                 .filter(name -> file.hasStrandedLoss() && !file.moves.former().contains(name));
     }

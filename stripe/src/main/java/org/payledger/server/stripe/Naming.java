@@ -97,7 +97,14 @@ final class Naming {
 
     /** Lists a notification that gives the charge to another payment than its own. */
     void compareWith(PaymentName notified) {
-        if (!file.payment.isEmpty() && !allows(notified)) contradict(Objects.requireNonNull(file.name), notified, "");
+        if (file.payment.isEmpty() || mayCaptureHold(notified) || allows(notified)) return;
+        contradict(Objects.requireNonNull(file.name), notified, "");
+    }
+
+    /** Ask it before {@link #allows}, which then sees a capture that is made meanwhile. */
+    private boolean mayCaptureHold(PaymentName key) {
+        return file.payment.startsWith(Ids.HOLD) && isUnpaidKey(key)
+                && sale(file.payment).filter(found -> isCardHold(found) && !hasEnded(found)).isPresent();
     }
 
     /**

@@ -1,0 +1,92 @@
+package org.payledger.server.stripe;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stripe.model.Dispute;
+import com.stripe.model.Event;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.ledger.shard.state.RuleVersion;
+import org.payledger.server.api.TestProcessor;
+
+/** Charges that notifications call by other names than their labels, or than each other. */
+class StripeLeadsTest extends StripeScript {
+    StripeLeadsTest(@TempDir Path dir) throws IOException {
+        super(dir);
+    }
+
+    private void notifyKey(String key, Sale sale) {
+        assertThat(new TestProcessor(rig.node).report("{'id':'n','type':'payment.succeeded','payment_key':'" + key
+                + "','charge':'" + sale.charge.getId() + "','amount_captured':5000}")).isIn(200, 202);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"right, wrong", "wrong, right"})
+    void aDisputeIsWonThoughItsCopyUnderARefusedKeyWasClosed(String first, String second) throws InterruptedException {
+        Sale sale = new Sale(rig.account, 5_000, "usd", Map.of()).pay();
+        notifyKey(first, sale);
+        notifyKey(second, sale);
+        Dispute dispute = sale.inquire(2_000);
+        sale.withdraw(dispute, "needs_response");
+        rig.push();
+        rig.node.keyed("/v1/payments", "wrong",
+                "{'processor':'stripe','merchant':'nobody','amount':5000,'fee':0,'currency':'USD'}");
+        rig.payByCard("right", 5_000);
+        assertThat(rig.available("right")).isEqualTo(3_000);
+        rig.tendUntil(() -> rig.exceptions().toString().contains(dispute.getId()));
+        rig.exceptions().forEach(_ -> closeFirstException());
+        sale.close(dispute, "won", 2_000);
+        rig.push();
+        assertThat(rig.available("right")).isEqualTo(5_000);
+        assertThat(rig.exceptions()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"V0_8, 5000", "V0_9, 3000"})
+    void aMislabelledDisputeGoesToTheNotifiedPaymentOnlyFromVersion9(RuleVersion version, long left)
+            throws IOException {
+        restart(true, false, version);
+        rig.ledger.announce(version.number());
+        rig.payByCard("right", 5_000);
+        Sale sale = rig.sale("wrong", 5_000).pay();
+        notifyKey("right", sale);
+        sale.withdraw(sale.inquire(2_000), "needs_response");
+        rig.push();
+        assertThat(rig.available("right")).isEqualTo(left);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aNotificationMayNameTheKeyThatIsAboutToCaptureTheChargesHold(boolean byKey) {
+        String hold = rig.hold("auth", 5_000);
+        Sale sale = new Sale(rig.account, 5_000, "usd",
+                byKey ? Map.of("payledger_key", "auth") : Map.of("payledger_payment", hold)).pay();
+        List<Event> events = rig.account.take();
+        rig.send(events);
+        notifyKey("capture", sale);
+        rig.send(events);
+        rig.capture(hold, "capture", 5_000);
+        rig.send(events);
+        assertThat(rig.available("auth")).isEqualTo(5_000);
+        assertThat(rig.exceptions()).isEmpty();
+    }
+
+    @Test
+    void aKeyThatMakesAnotherPaymentInsteadIsListedAtTheChargesNextEvent() {
+        rig.hold("auth", 5_000);
+        Sale sale = rig.sale("auth", 5_000).pay();
+        rig.push();
+        notifyKey("other", sale);
+        rig.payByCard("other", 5_000);
+        sale.refund(500);
+        rig.push();
+        assertThat(rig.exceptionKinds()).containsExactly("contradiction");
+    }
+}
