@@ -11,3 +11,6 @@
 **Test.** `CutOverTest.aFinishThatWaitsForALateFileIsCancelled`.
 
 **Cost.** After a mistyped number, the right one must be given twice.
+
+**A gap in the fix.** A second tester, a model, cancelled by an earlier file's number while the archive was away, and repeated the command as its message said. That handed the import
+over. A cancel now stands until it has been refused (`CutOverTest.aCancelThatCouldNotReadTheArchiveStandsWhenItsCommandIsRepeated`).

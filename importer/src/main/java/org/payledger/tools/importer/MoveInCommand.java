@@ -130,8 +130,12 @@ public final class MoveInCommand {
 
     /** Whoever names an earlier file than the last request did may only mean to stop that, or may not know of the later file. */
     private static boolean takesBack(Request request, WorkDirectory work) throws IOException {
-        return request.rehearsal() == null && (work.request().filter(Request::cancels).isPresent()
-                || work.latestRequest().filter(latest -> latest.file() > request.file()).isPresent());
+        Request latest = work.latestRequest().orElse(null);
+        if (request.rehearsal() != null || latest == null) return false;
+        // A cancel stands until its caller has been told that the old system may reopen.
+        return latest.cancels()
+                ? work.answerTo(latest).filter(answer -> answer.outcome() == Answer.Outcome.REFUSED).isEmpty()
+                : latest.file() > request.file();
     }
 
     private static boolean isAnswered(WorkDirectory work, Request request) {

@@ -85,6 +85,19 @@ class CutOverTest {
     }
 
     @Test
+    void aCancelThatCouldNotReadTheArchiveStandsWhenItsCommandIsRepeated() throws IOException {
+        Move move = Move.begin(root, 1, 1).write(1, EXPORT);
+        var work = new WorkDirectory(move.work());
+        work.request(new WorkDirectory.Request(7, WorkDirectory.Request.CANCEL, null));
+        work.answer(new WorkDirectory.Answer(7, WorkDirectory.Answer.Outcome.UNKNOWN, "the archive is away"));
+        try (NewCluster cluster = NewCluster.open(move.dir()); var _ = new StandInNodes(cluster, root)) {
+            TestCluster.Run run = move.finish(1);
+            assertThat(run.status()).as("the exit status of %s", run).isOne();
+            assertThat(cluster.imported().finished()).isEmpty();
+        }
+    }
+
+    @Test
     void theFirstCheckpointReplacesAnUploadThatWasDamagedAfterItWasCopied() throws Exception {
         Move move = Move.begin(root, 1, 1).write(1, EXPORT);
         move.finishWell(1);
