@@ -16,3 +16,6 @@ when the archive has its log, or after an hour, as before. `cluster drain`, `clu
 which was the bug. It now awaits settled shards.
 
 **Cost.** A drain takes a moment longer, and up to an hour longer while the archive is down.
+
+**A bug of the fix.** A second tester, a model, drained a node whose disk hung. Its first deletion never ended, so it kept its other replicas, and was never removed. The sweep no
+longer waits for a deletion, and a halted replica counts as down (`HungDrainTest`).

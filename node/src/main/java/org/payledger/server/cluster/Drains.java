@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.payledger.consensus.ReplicaStatus.Phase;
 
 /**
  * Ends the drains of a cluster with an archive, on the leader of shard 0. A node that has left its shards may alone have log that the
@@ -31,10 +32,15 @@ public final class Drains {
         return census.survey(relieved).thenComposeAsync(reports -> {
             List<Integer> unheard = relieved.stream()
                     .filter(id -> reports.stream().noneMatch(report -> report.node() == id)).toList();
-            var empty = reports.stream().filter(report -> report.replicas().isEmpty()).map(NodeReport::node).toList();
+            var empty = reports.stream().filter(Drains::runsNoReplica).map(NodeReport::node).toList();
             return node.gossip().silentAmong(unheard).thenComposeAsync(
                     down -> remove(Stream.concat(empty.stream(), down.stream()).toList()), node.loop());
         }, node.loop());
+    }
+
+    /** A replica that has halted, as on a hung disk, is as good as down. */
+    private static boolean runsNoReplica(NodeReport report) {
+        return report.replicas().stream().allMatch(replica -> replica.phase() == Phase.HALTED);
     }
 
     private CompletableFuture<Void> remove(List<Integer> nodes) {

@@ -34,6 +34,7 @@ final class Leftovers {
     private final NavigableSet<Integer> held = new TreeSet<>();
     /** The shards for which no leader released this node when it last asked. */
     private final BitSet unreleased = new BitSet();
+    private final BitSet deleting = new BitSet();
     /** When each shard's leader first released this node. */
     private final Map<Integer, Long> releasedNanos = new HashMap<>();
     private final Map<Integer, String> failures = new ConcurrentSkipListMap<>();
@@ -72,6 +73,7 @@ final class Leftovers {
 
     /** The map is read last, since a replica can be added again only once the map lists it. */
     private CompletableFuture<Void> sweep(int shard) {
+        if (deleting.get(shard)) return DONE;
         List<Integer> holders = node.map().holdersOf(shard);
         return node.gossip().askLeader(shard).thenComposeAsync(report -> {
             // The files of a shard that the map has nowhere are only set aside.
@@ -115,8 +117,11 @@ final class Leftovers {
         return host == null || host.replica().holdsNothing() ? null : host.replica().status();
     }
 
+    /** Nothing waits for the disk, since one that hangs would keep the node's other replicas here, and its drain from ending. */
     private CompletableFuture<Void> delete(int shard) {
-        return delete.apply(shard).whenComplete((_, failure) -> {
+        deleting.set(shard);
+        delete.apply(shard).whenComplete((_, failure) -> {
+            deleting.clear(shard);
             if (failure == null) {
                 held.remove(shard);
                 failures.remove(shard);
@@ -125,5 +130,6 @@ final class Leftovers {
                 failures.put(shard, "It cannot dispose of its files of shard " + shard + ": " + cause.getMessage());
             }
         });
+        return DONE;
     }
 }
