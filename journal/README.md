@@ -199,4 +199,5 @@ its test. Those that are still open say so.
 | [Stripe's events in any order](stripe-in-any-order.md) | All that is known of a charge takes one commit |
 | [One date and one version](one-date-and-one-version.md) | A request is judged at one of each, and `finalize` is a barrier |
 | [The cost of 0.9.0](cost-of-0.9.0.md) | What the second fsync costs again |
+| [A checksum for each row](a-checksum-for-each-row.md) | What a sole source checks as it reads, and what that costs |
 | [Replacing a voter](replacing-a-voter.md) | One joint step, and no step that gives a zone a majority |

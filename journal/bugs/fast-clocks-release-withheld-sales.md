@@ -16,7 +16,10 @@ minutes that its stopwatch ran through, and the home lengthens the delay and the
 had taken which leap for a stop, and so accepted any amount between two ages. A second reader, a model, showed that it then passed a `delayed` that was off by one, and
 the very bug that had been fixed. It also excused leaps of over 198 days, which still released sales, since a shard keeps only 200 days of them.
 
-**What is left to do.** Have the simulations record each shard's leaps from its applied entries, and give those to the model, which then keeps its one exact check. Forget
+The same reader then broke the fix on real nodes in two more ways. A shard that had got its slots, but had made no record, missed the leap. And a leader that had restarted during the
+ten minutes of doubt took the leap for a stop, since the doubt's start is only in its memory.
+
+**What is left to do.** Close those two gaps. Have the simulations record each shard's leaps from its applied entries, and give those to the model, which then keeps its one exact check. Forget
 sales by their real age. Then bring the fix back, and show that the model catches an amount that is off by one, and a stop that is taken for a leap.
 
 **Test.** `PayoutTermsTest.aLeapOfTheClocksReleasesNoSale`, which is expected to fail.

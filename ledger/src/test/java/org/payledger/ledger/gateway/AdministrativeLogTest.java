@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.payledger.ledger.model.Act;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Recorded;
+import org.payledger.testkit.KnownIssue;
 
 /** Acts that are logged while ledger time waits for the clocks to be checked after a stop of three days. */
 final class AdministrativeLogTest extends LedgerScript {
@@ -43,6 +44,17 @@ final class AdministrativeLogTest extends LedgerScript {
         world.pass(2 * DAY);
         log("later");
         assertThat(subjectsAfter(stop + DAY)).containsExactly("first", "second", "later");
+    }
+
+    @Test
+    @KnownIssue(symptom = "the times that the log shows")
+    void theirTimesAreInOrderThoughTheClocksWereWrong() {
+        for (int shard = 0; shard < 4; shard++)
+            world.setDate(shard, 0);
+        log("corrected");
+        List<Recorded> rows = all(cursor -> gateway.searches().administration(0, cursor, 1));
+        assertThat(rows.stream().map(Cause.Administration::timeOf).toList()).as("the times that the log shows")
+                .isSorted();
     }
 
     private void log(String subject) {
