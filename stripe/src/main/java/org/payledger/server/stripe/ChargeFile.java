@@ -84,6 +84,8 @@ final class ChargeFile {
     String knownPresent = "";
     /** Whether this reading has found that its notices could confirm nothing more. It is not stored. */
     boolean confirmed;
+    /** Whether this reading has found that its payment is a hold which ended with no capture. It is not stored. */
+    boolean holdHasEnded;
     /** The refunds that this reading has found to be recorded for one seller among several. They are not stored. */
     Set<String> ofSellers = Set.of();
     /** What this reading has found in place of a label, if it has looked. It is not stored. */
@@ -315,13 +317,22 @@ final class ChargeFile {
 
     /** Whether it knows of money that has moved or of a failure, and no payment is known to have that. */
     boolean hasUndelivered() {
-        if (!payment.isEmpty() && !lacksPayment()) return !owed().isEmpty();
+        if (!payment.isEmpty() && !lacksPayment()) return !owed().isEmpty() || hasStrandedLoss();
         return state.holdsMoney() || state.failed() || !isUntouched();
     }
 
     /** Whether its label has found no payment, while it knows of money that a notification under another name would free. */
     boolean hasStrandedLoss() {
-        return !lacksPayment() && payment.isEmpty() && (state.failed() || !isUntouched());
+        return !lacksPayment() && (payment.isEmpty() || holdHasEnded) && hasLoss();
+    }
+
+    /** Whether its label names a hold, whose end would strand a loss. */
+    boolean hasLossOnHold() {
+        return !lacksPayment() && payment.startsWith(Ids.HOLD) && hasLoss();
+    }
+
+    private boolean hasLoss() {
+        return state.failed() || !isUntouched();
     }
 
     /** Of the events that have told of its refunds and disputes, or else of the charge. */

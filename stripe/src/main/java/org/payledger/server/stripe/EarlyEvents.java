@@ -21,7 +21,9 @@ record EarlyEvents(BackgroundGateway ledger, ChargeFiles files, Function<Envelop
     }
 
     private void pickUp(ChargeFile file) {
-        if (!file.lacksPayment()) new Naming(ledger, file).compareWith(name);
+        var naming = new Naming(ledger, file);
+        if (!file.lacksPayment()) naming.compareWith(name);
+        naming.noteEndOfHold();
         if (!file.hasUndelivered()) return;
         if (file.name == null && new KnownCharges(ledger).candidates(file, files).best().isEmpty()) return;
         // What Stripe is asked for is at least as new as the file's events.

@@ -96,10 +96,18 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
             if (opened.mayHaveGoneBack() || file.id.isEmpty()) file.settle(Complaints.disproved(file));
             docket().restate(file, subject(file), overtaken);
             settleDoubts(file, naming);
+            if (hasVersion9()) agrees &= naming.compareWithLeads(() -> leadsToCompare(file, sighting));
             if (file.vouched && !event.account().isEmpty()) connected.enrol(ledger, event.account());
             return agrees && complaints.isEmpty() ? result : Result.EXCEPTION;
         }
         throw Docket.contended();
+    }
+
+    /** They may be on another shard, so only an event that tells of the collection needs them. Call it once that is applied. */
+    private List<PaymentName> leadsToCompare(ChargeFile file, Sighting sighting) {
+        boolean collects = sighting.state().holdsMoney() && sighting.adjustments().isEmpty()
+                && !event.is(Envelope.REFUNDED);
+        return collects && !file.id.isEmpty() ? files.leadsOf(ledger, file.id) : List.of();
     }
 
     /** While the hold was open, such a key could still have been its capture's. */
@@ -111,11 +119,17 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
 
     /** Call it once the file is saved. A notification that has come since the search may have read the file too early. */
     private boolean hasMissedItsNotification(ChargeFile file) {
-        Candidates seen = file.candidates;
-        if (seen == null || !(file.lacksPayment() || file.hasStrandedLoss()) || !hasVersion8()) return false;
+        if (file.id.isEmpty() || !hasVersion8()) return false;
+        Candidates seen = file.lacksPayment() || file.hasStrandedLoss() ? file.candidates : null;
+        boolean keepsLoss = file.name != null && (file.hasLossOnHold() || !file.waiting().isEmpty());
+        if (seen == null && !keepsLoss) return false;
         Leads leads = files.leads(ledger, file.id);
-        if ((!file.account.isEmpty() && !leads.addAccount(file.account)) || !leads.names().equals(seen.leads()))
-            return true;
+        if (!file.account.isEmpty() && !leads.addAccount(file.account)) return true;
+        if (seen == null) {
+            return !leads.names().isEmpty() && (file.waiting().stream().anyMatch(file.adjustments()::awaitsOutcome)
+                    || new Naming(ledger, file).noteEndOfHold());
+        }
+        if (!leads.names().equals(seen.leads())) return true;
         // A node of release 0.8.0 leaves no lead if nothing waits.
         return !hasVersion9() && !file.isUntouched()
                 && !new KnownCharges(ledger).candidates(file, files).equals(seen);
@@ -181,6 +195,7 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
                         .forEach(refund -> file.learn(refund.id(), Nature.RELEASE));
             }
         }
+        naming.noteEndOfHold();
         if (file.lacksPayment() && !file.id.isEmpty() && (adjusts || file.hasUndelivered())) {
             file.candidates = new KnownCharges(ledger).candidates(file, files);
             PaymentName known = file.candidates.best().orElse(null);

@@ -31,7 +31,7 @@ final class Leads {
     record Lead(PaymentName name, long time) {}
 
     /**
-     * @param accounts the connected accounts whose files of the charge lack a payment
+     * @param accounts the connected accounts whose files of the charge lack a payment, or keep a loss from it
      * @param name with {@code time}, the newest {@link Lead}
      * @param earlier the others, the newest first
      */

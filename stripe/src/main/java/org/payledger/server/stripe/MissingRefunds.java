@@ -1,6 +1,9 @@
 package org.payledger.server.stripe;
 
+import static java.util.function.Predicate.not;
+
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.payledger.server.stripe.RefundNotes.Total;
 
@@ -8,7 +11,8 @@ import org.payledger.server.stripe.RefundNotes.Total;
 record MissingRefunds(ChargeFile file, Adjustments known) {
     /** Whether it is worth asking. Stripe's times are whole seconds, so a total in the second of a failure may have followed it. */
     boolean arePossible() {
-        return showInLargestTotal() || showInCount() || totalsThatNeedFailedRefunds(true).findAny().isPresent();
+        return showInLargestTotal() || showInCount() || totalsAboveTheirRefunds(true).findAny().isPresent()
+                || file.notes.announced().anyMatch(this::isTied);
     }
 
     /** Whether the largest running total is more than all known refunds. */
@@ -17,11 +21,11 @@ record MissingRefunds(ChargeFile file, Adjustments known) {
     }
 
     /**
-     * A total that only a failed refund could explain, or else the latest of more events than there are refunds. Stripe does not
+     * A total that only a failed or a later refund could explain, or else the latest of more events than there are refunds. Stripe does not
      * say whether its totals leave failed refunds out, so one is believed to hold them if the refund that it announced is known.
      */
     Optional<Total> unexplainedTotal() {
-        return totalsThatNeedFailedRefunds(false).filter(total -> file.all().stream().noneMatch(total::announces))
+        return totalsAboveTheirRefunds(false).filter(total -> file.all().stream().noneMatch(total::announces))
                 .findFirst().or(() -> file.notes.announced().findFirst().filter(_ -> showInCount()));
     }
 
@@ -29,9 +33,16 @@ record MissingRefunds(ChargeFile file, Adjustments known) {
         return !file.isFull() && known.areFewerThan(file.notes.leastRefunds());
     }
 
-    private Stream<Total> totalsThatNeedFailedRefunds(boolean sameSecond) {
+    /** Whether it needs the refunds of its own second, and those are too many to have all come before it. */
+    private boolean isTied(Total total) {
+        Predicate<Adjustment> standing = file.notes.standingAt(total, true);
+        return !file.isFull() && known.lacksRefunds(total.amount(), standing.and(not(total::announces)))
+                && !known.lacksRefunds(total.amount() + 1, standing);
+    }
+
+    private Stream<Total> totalsAboveTheirRefunds(boolean sameSecond) {
         if (file.isFull()) return Stream.empty();
-        return file.notes.totalsAfterAFailure()
+        return file.notes.announced()
                 .filter(total -> known.lacksRefunds(total.amount(), file.notes.standingAt(total, sameSecond)));
     }
 }

@@ -1,5 +1,7 @@
 package org.payledger.server.stripe;
 
+import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -99,6 +101,27 @@ final class Naming {
     void compareWith(PaymentName notified) {
         if (file.payment.isEmpty() || mayCaptureHold(notified) || allows(notified)) return;
         contradict(Objects.requireNonNull(file.name), notified, "");
+    }
+
+    /** Lists each payment but the charge's own that earlier notifications have given it. Returns as {@link #add} does. */
+    boolean compareWithLeads(Supplier<List<PaymentName>> leads) {
+        if (!file.payment.isEmpty()) {
+            return leads.get().stream()
+                    .filter(lead -> !allows(lead) && openSale(lead).filter(Naming::isPayment).isPresent())
+                    .map(lead -> contradict(Objects.requireNonNull(file.name), lead, ""))
+                    .reduce(true, Boolean::logicalAnd);
+        }
+        if (file.candidates == null) return true;
+        List<PaymentName> rivals = file.candidates.payments().stream().sorted(Comparator.comparing(PaymentName::text))
+                .toList();
+        return rivals.stream().skip(1).map(rival -> contradict(rivals.getFirst(), rival, "")).reduce(true,
+                Boolean::logicalAnd);
+    }
+
+    /** Finds out whether the file's label names a hold that has ended, if that matters, and returns the answer. */
+    boolean noteEndOfHold() {
+        file.holdHasEnded = file.hasLossOnHold() && isEndedHold(file.payment);
+        return file.holdHasEnded;
     }
 
     /** Ask it before {@link #allows}, which then sees a capture that is made meanwhile. */

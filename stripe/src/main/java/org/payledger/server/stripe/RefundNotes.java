@@ -213,12 +213,6 @@ record RefundNotes(List<Total> totals, List<Failure> failures, List<String> take
                 .mapToLong(events -> Math.min(events, 1L + failures.size())).sum();
     }
 
-    /** Those in the second of the first failure too. */
-    Stream<Total> totalsAfterAFailure() {
-        long first = failures.stream().mapToLong(Failure::time).min().orElse(Long.MAX_VALUE);
-        return announced().filter(total -> total.time >= first);
-    }
-
     /**
      * The refunds that had been made by the time of a total, and had not failed before it.
      *

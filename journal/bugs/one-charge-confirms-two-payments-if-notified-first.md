@@ -1,0 +1,21 @@
+# One charge confirmed two payments with no exception, if the notification came first
+
+**Found by** an independent tester (a model).
+
+**How it showed.** A charge was labelled with one payment, and a notification gave it to another before any event. Or it had no
+label, and two notifications gave it to two payments. Both could be paid out, and nothing was listed.
+
+**Cause.** Only the notification compared names, and only if the charge's file already had its payment.
+
+**Fix.** From cluster version 9, an event that says the charge has collected compares the file's payment with each lead that has
+made one. A file with no payment lists its rival candidates. Both payments stay confirmed, as in the other order, and the
+`contradiction` asks an operator to correct one.
+
+**Test.** `StripeNotifiedLossesTest.aLabelContradictsAnEarlierNotificationOfAnotherPayment` and the test after it.
+
+**Cost.** Such an event reads the row of leads, which was not timed. While that row's shard is down, the event is applied and gets
+503, so Stripe sends it again.
+
+**What did not work.** Comparing at every event made a refund need that shard too, which
+`StripeTest.aThinEventNeedsNoMoreShardsThanItsFullOne` caught. Skipping the comparison while the shard is down could lose the
+exception for good.
