@@ -12,4 +12,5 @@ operator closed the exceptions of the other, which the manual says need no corre
 **Test.** `StripeLeadsTest.aDisputeIsWonThoughItsCopyUnderARefusedKeyWasClosed`.
 
 **Cost.** An event of a charge with a closed exception and no payment searches every shard once more. If the win comes after the closing and
-before the right key pays, it should be listed until the charge's next event or a repeat. That order has no test.
+before the right key pays, it is not applied until Stripe sends it again. That order is still open
+(`StripeLeadsTest.aDisputeMayBeWonAfterTheClosingAndBeforeTheRightKeyPays`).

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.server.api.TestProcessor;
+import org.payledger.testkit.KnownIssue;
 
 /** Charges that notifications call by other names than their labels, or than each other. */
 class StripeLeadsTest extends StripeScript {
@@ -88,5 +89,58 @@ class StripeLeadsTest extends StripeScript {
         sale.refund(500);
         rig.push();
         assertThat(rig.exceptionKinds()).containsExactly("contradiction");
+    }
+
+    /** Labels a charge with the key of a capture, after a notification has named the key of its hold. */
+    private Sale labelBeforeTheHold() {
+        Sale sale = new Sale(rig.account, 5_000, "usd", Map.of()).pay();
+        rig.push();
+        notifyKey("auth", sale);
+        sale.relabel(Map.of("payledger_key", "capture"));
+        rig.push();
+        rig.capture(rig.hold("auth", 5_000), "capture", 5_000);
+        return sale;
+    }
+
+    @Test
+    @KnownIssue(symptom = "the exceptions.*contradiction")
+    void aChargeMayHaveBothKeysBeforeItsHoldIsPlaced() {
+        labelBeforeTheHold();
+        assertThat(rig.available("auth")).isEqualTo(5_000);
+        assertThat(rig.exceptionKinds()).as("the exceptions").isEmpty();
+    }
+
+    @Test
+    @KnownIssue(symptom = "the money before the repeat.*5000L.* 0L")
+    void soMayOneOfAConnectedAccountThatIsNotListed() {
+        rig.account.connected = "acct_seller";
+        Sale sale = labelBeforeTheHold();
+        long before = rig.available("auth");
+        notifyKey("capture", sale);
+        assertThat(rig.available("auth")).isEqualTo(5_000);
+        assertThat(before).as("the money before the repeat").isEqualTo(5_000);
+    }
+
+    @Test
+    @KnownIssue(symptom = "the money before the repeat.*5000L.*3000L")
+    void aDisputeMayBeWonAfterTheClosingAndBeforeTheRightKeyPays() throws InterruptedException {
+        Sale sale = new Sale(rig.account, 5_000, "usd", Map.of()).pay();
+        notifyKey("right", sale);
+        notifyKey("wrong", sale);
+        Dispute dispute = sale.withdraw(sale.inquire(2_000), "needs_response");
+        rig.push();
+        rig.node.keyed("/v1/payments", "wrong",
+                "{'processor':'stripe','merchant':'nobody','amount':5000,'fee':0,'currency':'USD'}");
+        rig.tendUntil(() -> rig.exceptions().toString().contains(dispute.getId()));
+        rig.exceptions().forEach(_ -> closeFirstException());
+        sale.close(dispute, "won", 2_000);
+        List<Event> win = rig.account.take();
+        rig.send(win);
+        rig.payByCard("right", 5_000);
+        long before = rig.available("right");
+        rig.send(win);
+        assertThat(rig.available("right")).isEqualTo(5_000);
+        assertThat(rig.exceptions()).isEmpty();
+        assertThat(before).as("the money before the repeat").isEqualTo(5_000);
     }
 }
