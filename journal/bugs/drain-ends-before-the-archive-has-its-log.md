@@ -19,3 +19,5 @@ which was the bug. It now awaits settled shards.
 
 **A bug of the fix.** A second tester, a model, drained a node whose disk hung. Its first deletion never ended, so it kept its other replicas, and was never removed. The sweep no
 longer waits for a deletion, and a halted replica counts as down (`HungDrainTest`).
+
+**What is left.** A draining node that is paused for four seconds counts as down, and its drain ends. A longer silence should be required.

@@ -74,6 +74,7 @@ final class ArchiveIdentityTest {
         assertCaughtUpWith(during);
         archive.cluster.demand("the end of the old replicas",
                 () -> Stream.of(0, 1, 2).allMatch(id -> archive.cluster.status(id, 0).isEmpty()));
+        archive.cluster.demand("the end of the drains", () -> removedNodes().size() == 3);
     }
 
     @Test
@@ -107,6 +108,7 @@ final class ArchiveIdentityTest {
         assertThat(archive.status().status().gaps()).hasSize(1);
         assertThatThrownBy(() -> archive.balanceAt(during)).hasMessageContaining("cannot be restored");
         assertThat(archive.balanceAt(after)).isEqualTo(4);
+        archive.cluster.demand("the end of the drains", () -> removedNodes().size() == 3);
     }
 
     @Test
