@@ -107,7 +107,8 @@ class VerifyTest {
         try (TestCluster cluster = TestCluster.start(scratch.resolve("cluster"), 3, 1)) {
             LocalCluster nodes = cluster.nodes();
             cluster.client().build().createAccount(NewAccount.customer("bob", "USD", 900)).join().orThrow();
-            nodes.stop(0);
+            cluster.run("verify");
+            stopWithACheckpoint(nodes, 0);
             forge(nodes.directory(0), record -> record, _ -> {}, store -> addToBalance(store, "bob", 5000));
             nodes.start(0);
             nodes.awaitReady();
@@ -264,10 +265,24 @@ class VerifyTest {
                 row.unmarked())));
     }
 
+    /** A node leaves none if it is not caught up as it stops, as when it has just handed over the lead. */
+    private static void stopWithACheckpoint(LocalCluster nodes, int node) throws IOException, InterruptedException {
+        nodes.stop(node);
+        while (new Checkpoints(checkpointsOf(nodes.directory(node))).latest(_ -> Manifest.NONE).equals(Manifest.NONE)) {
+            nodes.start(node);
+            nodes.awaitReady();
+            nodes.stop(node);
+        }
+    }
+
+    private static Path checkpointsOf(NodeDirectory node) {
+        return node.consensus().resolve("group-0").resolve("checkpoints");
+    }
+
     private void forge(NodeDirectory node, UnaryOperator<Transaction> alterRecord, Consumer<byte[]> appended,
             Consumer<Store> alterRows)
             throws IOException {
-        Path directory = node.consensus().resolve("group-0").resolve("checkpoints");
+        Path directory = checkpointsOf(node);
         Path work = scratch.resolve(node.root().getFileName());
         Storage storage = Storage.create(32 << 20);
         try (DurableStore honest = storage.open(work.resolve("honest"));
