@@ -12,6 +12,6 @@
 
 **Cost.** A new field in the members of a log entry and a checkpoint, while a joint lasts. A quorum is counted twice for that time.
 
-**Still open.** A second tester, a model, lost the zone while the third replica was an uncompared copy of the leader. `Poll.judge` counts four voters, so two that run are not most,
-and the leader's proof never decides. The pair should count as one. Taking the lesser of voters and replicas would not do, since a leader and its heir would then be most
-(`ZoneLostInAMoveTest.theyServeThoughOneIsAFreshCopyOfTheOther`).
+**A gap in the fix.** A second tester, a model, lost the zone while the third replica was an uncompared copy of the leader. `Poll.judge` counted four voters, so two that ran were not most,
+and the leader's proof never decided. Those that run must now be most of the voters without either of the pair, as for a commit. Taking the lesser of voters and replicas would not do, since a leader
+and its heir would then be most (`ZoneLostInAMoveTest.theyServeThoughOneIsAFreshCopyOfTheOther` and `PollTest`).

@@ -13,9 +13,10 @@ import org.jspecify.annotations.Nullable;
  * @param deactivated the voters that count for no majority, in rising order. One that is out of reach does not know that it is
  *        among them, so the leader's list is the one to go by
  * @param away those of the deactivated in whose place another voter may be unsure, as after a reboot
+ * @param joint the two members that share one vote while one takes the other's place, or else empty
  */
 public record ReplicaStatus(Phase phase, int leader, List<Integer> members, long appliedIndex, int forcedQuorums,
-        @Nullable String problem, List<Integer> deactivated, List<Integer> away) {
+        @Nullable String problem, List<Integer> deactivated, List<Integer> away, List<Integer> joint) {
     public static final int NO_LEADER = -1;
 
     /** What a replica is doing. */
@@ -35,12 +36,13 @@ public record ReplicaStatus(Phase phase, int leader, List<Integer> members, long
         members = List.copyOf(members);
         deactivated = List.copyOf(deactivated);
         away = List.copyOf(away);
+        joint = List.copyOf(joint);
     }
 
     /** A status in which every voter is active. */
     public ReplicaStatus(Phase phase, int leader, List<Integer> members, long appliedIndex, int forcedQuorums,
             @Nullable String problem) {
-        this(phase, leader, members, appliedIndex, forcedQuorums, problem, List.of(), List.of());
+        this(phase, leader, members, appliedIndex, forcedQuorums, problem, List.of(), List.of(), List.of());
     }
 
     /** Whether a node is a voter that is neither deactivated nor away. */

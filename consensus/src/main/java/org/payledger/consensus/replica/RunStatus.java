@@ -59,8 +59,10 @@ final class RunStatus {
                 && Objects.equals(last.problem(), problem) && last.deactivated().equals(standing.deactivated())) {
             return last;
         }
+        Membership.Joint joint = members.joint();
         last = new ReplicaStatus(phase, raft.leader(), members.voters(), applied, forcedQuorums, problem,
-                standing.deactivated(), standing.away());
+                standing.deactivated(), standing.away(),
+                joint == null ? List.of() : List.of(joint.leaving(), joint.heir()));
         return last;
     }
 

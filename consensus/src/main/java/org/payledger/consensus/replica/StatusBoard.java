@@ -59,7 +59,7 @@ final class StatusBoard {
     /** Shows a replica that is not running. */
     void show(ReplicaStatus.Phase phase, @Nullable String problem) {
         show(new ReplicaStatus(phase, ReplicaStatus.NO_LEADER, status.members(), status.appliedIndex(),
-                status.forcedQuorums(), problem, status.deactivated(), status.away()));
+                status.forcedQuorums(), problem, status.deactivated(), status.away(), status.joint()));
     }
 
     void show(ReplicaStatus shown) {
@@ -90,6 +90,6 @@ final class StatusBoard {
         String problems = Stream.of(shown.problem(), forceRequest.refusal(), runs ? damage.problem() : null, loss)
                 .filter(Objects::nonNull).collect(Collectors.joining("; "));
         return new ReplicaStatus(shown.phase(), shown.leader(), shown.members(), shown.appliedIndex(),
-                shown.forcedQuorums(), problems, shown.deactivated(), shown.away());
+                shown.forcedQuorums(), problems, shown.deactivated(), shown.away(), shown.joint());
     }
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** For each rule of coming back, the shortest story in which a replica that lacked it would do harm. */
@@ -107,20 +108,22 @@ class QuorumRulesTest {
         assertThat(group.raft(A).log.commit()).isEqualTo(commit);
     }
 
-    @Test
-    void anOldCommittedEntryMakesNobodySure() {
+    @ParameterizedTest
+    @EnumSource(names = {"UNSURE", "DAMAGED"})
+    void anOldCommittedEntryMakesNobodySure(Trust trust) {
         ScriptedGroup group = ledBy(3, A, B, C);
-        group.start(C, group.disk(C), false);
+        var early = group.disk(C);
+        group.start(C, early, false);
         group.pending.clear();
         group.tick(A, 1);
         List<ScriptedGroup.Letter> heartbeat = group.take(letter -> letter.to() == C);
         group.talk(A, B, C);
         assertThat(group.raft(C).trust()).isEqualTo(Trust.SURE);
-        group.start(C, group.founded, false);
+        group.start(C, trust == Trust.UNSURE ? early : group.founded, false);
         group.talk(A, C);
         heartbeat.forEach(group::deliver);
         assertThat(group.raft(C).log.commit()).isEqualTo(group.raft(A).log.commit());
-        assertThat(group.raft(C).trust()).isEqualTo(Trust.DAMAGED);
+        assertThat(group.raft(C).trust()).isEqualTo(trust);
     }
 
     @Test

@@ -32,9 +32,10 @@ class RecordedCommitTest {
         assertThat(kept).as("answers that stood while all were healthy").isGreaterThan(SEEDS * 3 / 4);
     }
 
-    @Test
-    void anEntryThatOnlyALeaderSyncedIsDroppedWithNoAlarm() {
-        Group group = warm(1, 3);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anEntryThatOnlyALeaderSyncedIsDroppedWithNoAlarm(boolean isWarm) {
+        Group group = isWarm ? warm(1, 3) : Group.started(3);
         int leader = group.leader();
         group.followers().forEach(node -> group.simulation.network().cut(leader, node));
         group.propose(leader, 0);

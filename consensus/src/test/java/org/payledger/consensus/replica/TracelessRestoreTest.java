@@ -100,21 +100,6 @@ class TracelessRestoreTest {
         assertThat(group.status(away).problem()).isNull();
     }
 
-    @Test
-    void aLeaderWhoseLastEntryWasNeverCommittedDropsItWithNoAlarm() {
-        int leader = group.leader();
-        group.followers().forEach(node -> group.simulation.network().cut(leader, node));
-        group.propose(leader, 0);
-        group.runFor(50);
-        group.losePower(leader);
-        group.simulation.network().heal();
-        group.write(1);
-        group.start(leader);
-        group.awaitAgreement();
-        group.runFor(2_000);
-        assertThat(group.status(leader).problem()).isNull();
-    }
-
     /** The leader's history goes on in the very term of the one that it has replaced. Returns the stopped node that knows better. */
     private int forkBehindACheckpoint() {
         int leader = group.leader();

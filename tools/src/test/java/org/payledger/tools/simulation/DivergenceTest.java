@@ -139,7 +139,7 @@ final class DivergenceTest extends DivergenceScript {
         cluster.demand("a cluster that is well", cluster::isWell);
 
         assertUnanswered(gateway -> gateway.find(transfer.id()));
-        cluster.invariants.excuse(copy, Invariants.Excuse.ROTTEN);
+        cluster.invariants.excuse(copy, Invariants.Excuse.COPIED_A_WRONG_ROW);
         var second = start(reversal("second"));
         cluster.scheduler.runFor(Duration.ofMinutes(1));
         assertThat(second.exceptionally(_ -> null).join() instanceof Outcome.Applied).isFalse();

@@ -31,7 +31,7 @@ final class Invariants {
     /** What a test has done to a machine, and the words in which a replica may then say that it has stopped. */
     enum Excuse {
         DISK_ERRORS("disk failed"), DISK_HUNG("has hung"), STOPPED("was closed"), FOREIGN_DISK("holds the data of"),
-        ROTTEN("");
+        COPIED_A_WRONG_ROW("has a finding of its own"), ROTTEN("");
 
         private final String words;
 

@@ -153,7 +153,6 @@ final class UntriedRowsTest extends DivergenceScript {
     }
 
     @Test
-
     void aRestoreDoesNotBringBackSuchAWrite() throws IOException {
         keepBobsSpentBalance();
         copyFromTheLeader(followers.getFirst());
@@ -224,7 +223,7 @@ final class UntriedRowsTest extends DivergenceScript {
         copyFromTheLeader(followers.getFirst());
         cluster.machine(followers.getLast()).kill();
         assertUnanswered(bobPays("again", 400));
-        cluster.invariants.excuse(followers.getFirst(), Invariants.Excuse.ROTTEN);
+        cluster.invariants.excuse(followers.getFirst(), Invariants.Excuse.COPIED_A_WRONG_ROW);
         cluster.start(followers.getLast());
         cluster.scheduler.runFor(Duration.ofMinutes(1));
         assertThat(cluster.ids()).allMatch(id -> host(id).replica().origin().node() == followers.getLast());

@@ -9,7 +9,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.payledger.server.cluster.ClusterMap;
-import org.payledger.testkit.KnownIssue;
 import org.payledger.tools.chaos.history.Operation.OpenAccount;
 import org.payledger.tools.chaos.history.Operation.Transfer;
 import org.payledger.tools.chaos.load.Population;
@@ -45,7 +44,6 @@ final class ZoneLostInAMoveTest {
     }
 
     @Test
-    @KnownIssue(symptom = "waited for every answer .*node 1 DRAINING down")
     void theyServeThoughOneIsAFreshCopyOfTheOther() {
         try (var archive = new ArchiveScript(inThreeZones(3))) {
             Script script = archive.script;

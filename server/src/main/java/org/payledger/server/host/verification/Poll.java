@@ -30,13 +30,18 @@ public final class Poll {
     record Vote(int origin, Opinion opinion) {}
 
     private final int voters;
+    private final List<Integer> joint;
     private final int replicas;
     private final List<Integer> followers;
     private final Map<Integer, Vote> votes = new HashMap<>();
 
-    /** @param replicas how many voters the shard is meant to have */
-    Poll(int voters, int replicas, List<Integer> followers) {
+    /**
+     * @param joint the two voters that share one vote, or none
+     * @param replicas how many voters the shard is meant to have
+     */
+    Poll(int voters, List<Integer> joint, int replicas, List<Integer> followers) {
         this.voters = voters;
+        this.joint = joint;
         this.replicas = replicas;
         this.followers = followers;
     }
@@ -90,11 +95,23 @@ public final class Poll {
         if (followers.stream().anyMatch(follower -> !hasHeard(follower) && awaited.test(follower))) return null;
         if (overtaken) return Verdict.OVERTAKEN;
         if (!against.isEmpty()) return Verdict.CONTRADICTED;
-        boolean mostRun = 2 * running > voters;
+        boolean mostRun = isMost(running);
         if (mostRun && mixed && !onlyCopies) return Verdict.MIXED;
         if (mostRun && standsAlone) return Verdict.ALONE;
         if (votes.size() < followers.size()) return null;
         return mostRun ? Verdict.ALONE : Verdict.UNHEARD;
+    }
+
+    /** In a joint they must be most of the voters without either of its two, as for a commit. */
+    private boolean isMost(int running) {
+        if (joint.isEmpty()) return 2 * running > voters;
+        int others = joint.stream().anyMatch(this::runs) ? running - 1 : running;
+        return 2 * others > voters - 1;
+    }
+
+    private boolean runs(int voter) {
+        Vote vote = votes.get(voter);
+        return vote == null ? !followers.contains(voter) : vote.opinion.kind() != Opinion.Kind.NONE;
     }
 
     private boolean hasMajority(Vote one, List<Vote> all) {

@@ -16,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Replica;
+import org.payledger.consensus.ReplicaStatus;
 import org.payledger.runtime.Loop;
 import org.payledger.server.host.log.ClusterVersions;
 import org.payledger.server.host.verification.Poll.Verdict;
@@ -215,10 +216,11 @@ public final class ReplyVerifier {
 
         private Asking(Opinion.Question question) {
             this.question = question;
-            voters = replica.status().members();
+            ReplicaStatus status = replica.status();
+            voters = status.members();
             order = ranked(voters);
             prompt = question.isOfEntry() ? promptest(voters) : Set.of();
-            poll = new Poll(voters.size(), crossCheck.replicas(), order);
+            poll = new Poll(voters.size(), status.joint(), crossCheck.replicas(), order);
             askedAt = new long[order.size()];
             askUpTo(voters.size() / 2);
         }
