@@ -55,6 +55,7 @@ abstract class Answers extends CompletableFuture<Response> {
     abstract void startEcho(int item, Runnable start);
 
     final void noteFailure(Throwable failure) {
+        request.noteFailure(failure);
         if (failure instanceof Unavailable met && met.isSilence()
                 && silences.stream().noneMatch(known -> Objects.equals(known.getMessage(), met.getMessage())))
             silences = Stream.concat(silences.stream(), Stream.of(met)).toList();

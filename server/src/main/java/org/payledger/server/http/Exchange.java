@@ -11,6 +11,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.server.fairness.Share;
 
 /** One request on a connection, or one call in its stream, from its head until its answer is written. */
@@ -72,6 +73,7 @@ final class Exchange implements Request, Admission.Waiter, BiConsumer<Response, 
     private long handledNanos = RequestLog.NEVER;
     private long keyReservedNanos = RequestLog.NEVER;
     private String traceparent = "";
+    private Unavailable.@Nullable Blame blame;
     /** Its key's share, once it has started. */
     private @Nullable Share share;
     private @Nullable Head head;
@@ -307,6 +309,7 @@ final class Exchange implements Request, Admission.Waiter, BiConsumer<Response, 
     @Override
     public void accept(Response answer, @Nullable Throwable failure) {
         if (eventLoop().inEventLoop()) {
+            if (failure != null) noteFailure(failure);
             connection.finish(this, failure == null ? answer : Problem.of(failure).response());
         } else {
             eventLoop().execute(() -> accept(answer, failure));
@@ -408,6 +411,11 @@ final class Exchange implements Request, Admission.Waiter, BiConsumer<Response, 
         keyReservedNanos = connection.loop.readClock();
     }
 
+    @Override
+    public void noteFailure(Throwable failure) {
+        if (blame == null && failure instanceof Unavailable unavailable) blame = unavailable.blame();
+    }
+
     /** Counts its answer in the meters, and logs one that is slow or a failure. */
     void record(int status) {
         long nowNanos = connection.loop.nowNanos();
@@ -415,7 +423,7 @@ final class Exchange implements Request, Admission.Waiter, BiConsumer<Response, 
         RequestLog log = connection.loop.log();
         if (!RequestLog.isNotable(lane, status, nowNanos - startNanos) || !log.admits(nowNanos)) return;
         log.write(endpoint.route().toString(), status, head == null ? traceparent : unstartedTrace(head),
-                new RequestLog.Steps(startNanos, handledNanos, keyReservedNanos, nowNanos));
+                new RequestLog.Steps(startNanos, handledNanos, keyReservedNanos, nowNanos), blame);
     }
 
     private static String unstartedTrace(Head head) {

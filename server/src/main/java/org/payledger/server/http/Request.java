@@ -93,6 +93,9 @@ public sealed interface Request permits Exchange {
     /** Says, for the log of slow requests, that its idempotency key has been reserved. To be called on the event loop. */
     void noteKeyReserved();
 
+    /** Tells the same log why it, or one of its items, has failed. To be called on the event loop. */
+    void noteFailure(Throwable failure);
+
     /** The event loop's gateway, to be called on that loop alone. */
     Gateway gateway();
 

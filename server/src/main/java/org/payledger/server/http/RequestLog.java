@@ -4,6 +4,8 @@ import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.gateway.calls.Unavailable.Blame;
 
 /**
  * Logs the requests of one loop that were slow or failed, with the caller's trace and the time of each step. A line names the
@@ -53,7 +55,7 @@ final class RequestLog {
     }
 
     /** @param traceparent is left out unless it has the form of W3C Trace Context */
-    void write(String route, int status, String traceparent, Steps steps) {
+    void write(String route, int status, String traceparent, Steps steps, @Nullable Blame blame) {
         var line = new StringBuilder(status == 429 || status >= 500 ? "Failed" : "Slow").append(" request: route=\"")
                 .append(route).append("\" status=").append(status);
         if (TRACEPARENT.matcher(traceparent).matches()) line.append(" traceparent=").append(traceparent);
@@ -65,6 +67,12 @@ final class RequestLog {
             boolean apart = steps.keyReservedNanos != NEVER;
             if (apart) add(line, "reserve_key", steps.startedNanos, steps.keyReservedNanos);
             add(line, "execute", apart ? steps.keyReservedNanos : steps.startedNanos, steps.answeredNanos);
+        }
+        if (blame != null) {
+            line.append(" shard=").append(blame.shard()).append(" reason=shard_")
+                    .append(blame.trouble().name().toLowerCase(Locale.ROOT));
+        } else if (status == 429 && steps.startedNanos == NEVER) {
+            line.append(" reason=node_full");
         }
         if (leftOut > 0) line.append(" left_out=").append(leftOut);
         leftOut = 0;

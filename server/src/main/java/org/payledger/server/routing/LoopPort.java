@@ -4,6 +4,8 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.gateway.calls.Applicant;
 import org.payledger.ledger.gateway.calls.ShardPort;
 import org.payledger.net.Network;
 import org.payledger.runtime.Loop;
@@ -31,6 +33,11 @@ final class LoopPort implements ShardPort {
     public CompletableFuture<byte[]> send(int shard, Access access, byte[] frame) {
         lastId = lastId == 0 ? loop.random().nextLong() : lastId + 1;
         return frames.send(new ShardRequest.Submit(shard, access, new Frame(lastId, frame)));
+    }
+
+    @Override
+    public Applicant.@Nullable Ticket admit(int shard, int other, int bytes, Applicant applicant) {
+        return frames.bulkheads().admit(shard, other, bytes, applicant);
     }
 
     @Override

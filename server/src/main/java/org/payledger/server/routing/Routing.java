@@ -30,6 +30,7 @@ public final class Routing {
     private final Network network;
     private final Chart chart;
     private final LeaderCache leaders;
+    private final Seniority seniority = new Seniority();
 
     /** @param served the replicas that other nodes may reach */
     public Routing(Network network, Loops loops, IntFunction<@Nullable ShardHost> hosts,
@@ -56,13 +57,13 @@ public final class Routing {
 
     /** Makes a port for a gateway that runs on a loop. */
     public ShardPort portOn(Loop loop) {
-        return new LoopPort(loop, new FrameSender(loop, leaders), network, chart);
+        return new LoopPort(loop, new FrameSender(loop, leaders, seniority), network, chart);
     }
 
     /** Makes a port that reaches only some replicas of this node, whoever else may reach them. */
     public ShardPort localPortOn(Loop loop, Loops loops, IntFunction<@Nullable ShardHost> hosts) {
         var own = new LeaderCache(new LocalReplicas(loops, hosts), _ -> List.of(network.self()), _ -> network.self());
-        return new LoopPort(loop, new FrameSender(loop, own), network, chart);
+        return new LoopPort(loop, new FrameSender(loop, own, seniority), network, chart);
     }
 
     /** Starts to sweep for other nodes. */

@@ -2,25 +2,34 @@ package org.payledger.server.routing;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.ledger.gateway.calls.Applicant;
 import org.payledger.ledger.gateway.calls.ShardPort;
 import org.payledger.ledger.gateway.calls.ShardPort.Access;
 import org.payledger.ledger.gateway.calls.Unavailable;
+import org.payledger.ledger.gateway.calls.Unavailable.Blame;
+import org.payledger.ledger.gateway.calls.Unavailable.Trouble;
 import org.payledger.runtime.Loop;
 import org.payledger.server.host.log.Caller;
 import org.payledger.server.host.log.Caller.Refusal;
@@ -40,7 +49,10 @@ final class RoutingTest {
     private Duration leaderDelay = ofMillis(2);
     private final Map<Integer, Duration> delays = new HashMap<>();
     private boolean overloaded;
+    private final Set<Integer> full = new HashSet<>();
     private int submitted;
+    private int writes;
+    private final List<Write> attempts = new ArrayList<>();
 
     RoutingTest() {
         var chart = new Routing.Chart() {
@@ -167,14 +179,142 @@ final class RoutingTest {
         assertThat(refusalsOfShard0(ofSeconds(5))).isZero();
     }
 
-    /** Sends shards 0 and 1 a frame of 4 KB every 10 ms. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aWriteThatNeedsASlowShardIsRefusedBeforeItsFirstStepOrNotAtAll(boolean secondIsSlow) {
+        delays.put(0, ofMillis(1200));
+        offerFor(ofSeconds(8), () -> new Write(++writes, secondIsSlow ? 1 : 0, secondIsSlow ? 0 : 1, 64));
+        simulation.scheduler().runFor(ofSeconds(4));
+        List<Write> refused = attempts.stream().filter(write -> write.outcome.isCompletedExceptionally()).toList();
+        assertThat(refused).hasSizeGreaterThan(1000).noneMatch(write -> write.begun).allSatisfy(
+                write -> assertThat(write.blame()).isEqualTo(new Blame(0, Trouble.SLOW)));
+        assertThat(attempts).allMatch(write -> write.outcome.isDone());
+    }
+
+    /** The shards serve under half of what comes, so by chance alone many of the first writes would still wait at the end. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void retriesForSlowShardsAreServedOldestFirst(int slowShards) {
+        IntStream.range(0, slowShards).forEach(shard -> delays.put(2 * shard, ofMillis(600)));
+        offerFor(ofSeconds(14), () -> {
+            int id = ++writes;
+            sendUntilServed(id, 0, slowShards == 1 || id % 2 == 0 ? 1 : 2);
+        });
+        List<Long> served = attempts.stream().filter(write -> write.outcome.state() == Future.State.SUCCESS)
+                .map(write -> write.id).filter(id -> id > 0).toList();
+        assertThat(served.size()).isBetween(3000, writes / 2);
+        assertThat(served).containsAll(LongStream.rangeClosed(1, served.size() / 2).boxed().toList());
+    }
+
+    @Test
+    void aLeaderThatTakesNoNewWorkIsGivenFewSecondSteps() {
+        full.add(0);
+        offerFor(ofSeconds(3), () -> {
+            new Write(-++writes, 0, 0, 64);
+            new Write(++writes, 1, 0, 64);
+        });
+        List<Write> payments = attempts.stream().filter(write -> write.id > 0).toList();
+        assertThat(payments.stream().filter(write -> write.outcome.isCompletedExceptionally())).hasSizeGreaterThan(500)
+                .noneMatch(write -> write.begun).allMatch(write -> write.blame().shard() == 0)
+                .anyMatch(write -> write.blame().trouble() == Trouble.FULL);
+        full.clear();
+        offerFor(ofMillis(300), () -> new Write(++writes, 1, 0, 64));
+        attempts.clear();
+        offerFor(ofSeconds(1), () -> new Write(++writes, 1, 0, 64));
+        assertThat(attempts).noneMatch(write -> write.outcome.isCompletedExceptionally());
+    }
+
+    @Test
+    void fewWritesBeginWhileTheirSecondShardIsOutOfReachAndAllDoOnceItIsBack() {
+        leaderOf[0] = -1;
+        offerFor(ofSeconds(4), () -> new Write(++writes, 1, 0, 16));
+        attempts.clear();
+        offerFor(ofSeconds(3), () -> new Write(++writes, 1, 0, 16));
+        assertThat(attempts.stream().filter(write -> write.begun)).hasSizeBetween(1, writes / 10);
+        leaderOf[0] = 2;
+        offerFor(ofMillis(400), () -> new Write(++writes, 1, 0, 16));
+        attempts.clear();
+        offerFor(ofSeconds(1), () -> new Write(++writes, 1, 0, 16));
+        assertThat(attempts).allMatch(write -> write.begun);
+    }
+
+    /** Runs a task on node 50 twenty times every 10 ms, while shard 5 is given a little work that it does promptly. */
+    private void offerFor(Duration time, Runnable write) {
+        for (int i = 0; i < time.toMillis() / 10; i++) {
+            processes.get(50).loops().first().execute(() -> {
+                IntStream.range(0, 20).forEach(_ -> write.run());
+                new Write(0, 5, 6, 64);
+            });
+            simulation.scheduler().runFor(ofMillis(10));
+        }
+    }
+
+    private void sendUntilServed(int id, int shard, int other) {
+        Loop loop = processes.get(50).loops().first();
+        new Write(id, shard, other, 64).outcome.whenComplete((_, failure) -> {
+            if (failure == null) return;
+            loop.schedule(ofMillis(loop.random().nextInt(1000, 2000)).toNanos(),
+                    () -> sendUntilServed(id, shard, other));
+        });
+    }
+
+    /** An attempt at a request on node 50, which takes a step on each of its shards. */
+    private final class Write implements Applicant {
+        final long id;
+        final CompletableFuture<byte[]> outcome = new CompletableFuture<>();
+        boolean begun;
+        private final int shard;
+        private final int other;
+        private final byte[] frame;
+
+        Write(long id, int shard, int other, int bytes) {
+            this.id = id;
+            this.shard = shard;
+            this.other = other;
+            frame = new byte[bytes];
+            attempts.add(this);
+            Ticket ticket = ports.get(50).admit(shard, other, bytes, this);
+            if (ticket != null) begin(ticket);
+        }
+
+        @Override
+        public long identity() {
+            return id;
+        }
+
+        @Override
+        public void begin(Ticket ticket) {
+            begun = true;
+            ShardPort port = ports.get(50);
+            port.send(shard, Access.START, frame)
+                    .thenCompose(
+                            reply -> shard == other ? completedFuture(reply) : port.send(other, Access.FINISH, frame))
+                    .whenComplete((reply, failure) -> {
+                        ticket.giveBack(failure == null);
+                        if (failure == null) outcome.complete(reply);
+                        else
+                            fail(failure);
+                    });
+        }
+
+        @Override
+        public void fail(Throwable failure) {
+            outcome.completeExceptionally(failure);
+        }
+
+        Blame blame() {
+            return requireNonNull(assertThrows(Unavailable.class, outcome::join).blame());
+        }
+    }
+
+    /** Offers shards 0 and 1 a write of 4 KB every 10 ms. */
     private int refusalsOfShard0(Duration time) {
         Loop loop = processes.get(50).loops().first();
         List<CompletableFuture<byte[]>> frames = new ArrayList<>();
         for (int i = 0; i < time.toMillis() / 10; i++) {
             loop.execute(() -> {
-                frames.add(ports.get(50).send(0, Access.START, new byte[4096]));
-                ports.get(50).send(1, Access.START, new byte[4096]);
+                frames.add(new Write(-++writes, 0, 0, 4096).outcome);
+                new Write(-++writes, 1, 1, 4096);
             });
             simulation.scheduler().runFor(ofMillis(10));
         }
@@ -310,6 +450,10 @@ final class RoutingTest {
         public void submit(int node, ShardRequest.Submit request, Caller caller) {
             if (leaderOf[request.shard()] != node || overloaded) {
                 caller.refuse(overloaded ? Refusal.OVERLOADED : Refusal.NOT_LEADER);
+                return;
+            }
+            if (request.access() == Access.START && full.contains(request.shard())) {
+                caller.refuse(Refusal.OVERLOADED);
                 return;
             }
             submitted++;

@@ -56,6 +56,6 @@ public final class Creation extends Calls.Result<Outcome<AccountDefinition>> {
     }
 
     private IntFunction<CompletableFuture<Reply>> sender(List<Evidence> evidence) {
-        return shard -> calls.start(shard, new Command.Create(definition, evidence, actor));
+        return shard -> calls.startAdmitted(shard, new Command.Create(definition, evidence, actor));
     }
 }

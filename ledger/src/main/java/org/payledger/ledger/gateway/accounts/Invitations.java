@@ -60,7 +60,7 @@ public final class Invitations {
         if (calls.shardOf(slot) == shard || unreachable.get(shard)) return null;
         credit--;
         return new Invitation(payee, shard,
-                calls.atOwner(slot, home -> calls.start(home, new Command.Invite(payee, shard))));
+                calls.atOwner(slot, home -> calls.startAdmitted(home, new Command.Invite(payee, shard))));
     }
 
     private static @Nullable String payee(Operation operation) {

@@ -206,13 +206,35 @@ public final class Calls {
         return map.get().shardOf(slot);
     }
 
-    /** Sends a command that begins a request. */
+    /** See {@link ShardPort#admit}. */
+    public Applicant.@Nullable Ticket admit(int shard, int other, int bytes, Applicant applicant) {
+        return port.admit(shard, other, bytes, applicant);
+    }
+
+    /** Sends a command that begins a request, once its shard has room. */
     public CompletableFuture<Reply> start(int shard, Command command) {
-        return outbox(shard, ShardPort.Access.START).add(Frames.COMMANDS, command, new FutureReply());
+        return whenAdmitted(shard, ShardPort.Access.START, command, new FutureReply());
     }
 
     public <T> CompletableFuture<T> start(int shard, Command command, Result<T> result) {
-        return outbox(shard, ShardPort.Access.START).add(Frames.COMMANDS, command, result);
+        return whenAdmitted(shard, ShardPort.Access.START, command, result);
+    }
+
+    /** Sends a command that begins a request which has been admitted already. */
+    public CompletableFuture<Reply> startAdmitted(int shard, Command command) {
+        return outbox(shard, ShardPort.Access.START).add(Frames.COMMANDS, command, new FutureReply());
+    }
+
+    /** Sends a request's first change to a shard that it has only just looked up, once that has room. */
+    public CompletableFuture<Reply> writeWhenAdmitted(int shard, Command command) {
+        return whenAdmitted(shard, ShardPort.Access.FINISH, command, new FutureReply());
+    }
+
+    private <R extends Receiver> R whenAdmitted(int shard, ShardPort.Access access, Command command, R receiver) {
+        var call = new AdmittedCall(outbox(shard, access), command, receiver);
+        Applicant.Ticket ticket = admit(shard, shard, 0, call);
+        if (ticket != null) call.begin(ticket);
+        return receiver;
     }
 
     /** Sends a small query about the present. */

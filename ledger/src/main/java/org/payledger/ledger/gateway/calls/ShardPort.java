@@ -1,6 +1,7 @@
 package org.payledger.ledger.gateway.calls;
 
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Encoder;
 import org.payledger.ledger.protocol.Frames;
 
@@ -21,6 +22,16 @@ public interface ShardPort {
      * port may resend them. It fails with {@link Unavailable} when it gives up, which leaves the outcome unknown.
      */
     CompletableFuture<byte[]> send(int shard, Access access, byte[] frame);
+
+    /**
+     * Asks for room on the shards that a write needs, which may be one shard twice. Its later steps are not refused for lack of that.
+     *
+     * @param bytes the size of what it asks of them
+     * @return null if it may not begin yet. The applicant then begins or fails later, and never inline
+     */
+    default Applicant.@Nullable Ticket admit(int shard, int other, int bytes, Applicant applicant) {
+        return Applicant.Ticket.FREE;
+    }
 
     /** A frame of no calls, whose reply only shows that its shard answers. */
     static byte[] emptyFrame() {

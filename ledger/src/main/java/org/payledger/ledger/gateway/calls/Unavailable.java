@@ -25,15 +25,41 @@ public final class Unavailable extends CompletionException {
     private static final String ARCHIVED = "the request needs history that only the archive has, and ";
     private static final String SILENT = " has no leader that answers";
 
+    /** Why a shard takes little or no work. */
+    public enum Trouble {
+        SILENT, SLOW, FULL
+    }
+
+    /** The shard that caused a failure, and how. */
+    public record Blame(int shard, Trouble trouble) {}
+
     private final boolean overloaded;
+    private final transient @Nullable Blame blame;
 
     public Unavailable(String message, boolean overloaded) {
+        this(message, overloaded, null);
+    }
+
+    private Unavailable(String message, boolean overloaded, @Nullable Blame blame) {
         super(message);
         this.overloaded = overloaded;
+        this.blame = blame;
+    }
+
+    public static Unavailable of(int shard, Trouble trouble) {
+        return new Unavailable("shard " + shard + switch (trouble) {
+            case SILENT -> SILENT;
+            case SLOW -> " answers slowly, and has enough waiting";
+            case FULL -> " has too much waiting";
+        }, trouble != Trouble.SILENT, new Blame(shard, trouble));
     }
 
     public static Unavailable ofSilent(int shard) {
-        return new Unavailable("shard " + shard + SILENT, false);
+        return of(shard, Trouble.SILENT);
+    }
+
+    public @Nullable Blame blame() {
+        return blame;
     }
 
     /** Whether some shard has let a frame wait until its deadline. */

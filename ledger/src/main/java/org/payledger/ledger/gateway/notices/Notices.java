@@ -87,8 +87,12 @@ public final class Notices {
                 .thenCompose(reply -> {
                     if (!(reply instanceof Reply.Reserved reservation)) return completedFuture(reply);
                     if (reservation.equals(parkedUnder)) return completedFuture(new Reply.Kept());
-                    return fetcher.run(evidence -> calls.write(reservation.shard(),
-                            Command.DeliverByKey.of(key, reservation.time(), notices, listed, evidence)), wanted)
+                    Function<List<Evidence>, Command> command = evidence -> Command.DeliverByKey.of(key,
+                            reservation.time(), notices, listed, evidence);
+                    return fetcher
+                            .finish(calls.clock(),
+                                    calls.writeWhenAdmitted(reservation.shard(), command.apply(List.of())),
+                                    evidence -> calls.write(reservation.shard(), command.apply(evidence)), wanted)
                             .thenCompose(outcome -> outcome instanceof Reply.Kept
                                     ? sendByKey(key, notices, listed, wanted, reservation)
                                     : completedFuture(outcome));
@@ -278,7 +282,7 @@ public final class Notices {
         private Function<List<Evidence>, CompletableFuture<Reply>> to(TransactionId id) {
             return evidence -> {
                 Command command = command(id, evidence);
-                return evidence.isEmpty() ? calls.start(id.shard(), command) : calls.write(id.shard(), command);
+                return evidence.isEmpty() ? calls.startAdmitted(id.shard(), command) : calls.write(id.shard(), command);
             };
         }
     }

@@ -17,6 +17,7 @@ import org.payledger.codec.Encoder;
 import org.payledger.ledger.gateway.accounts.Invitations;
 import org.payledger.ledger.gateway.accounts.Invitations.Invitation;
 import org.payledger.ledger.gateway.accounts.PrerequisiteFetcher;
+import org.payledger.ledger.gateway.calls.Applicant;
 import org.payledger.ledger.gateway.calls.Calls;
 import org.payledger.ledger.gateway.calls.LostIds;
 import org.payledger.ledger.gateway.calls.ShardPort;
@@ -93,11 +94,11 @@ public final class KeyedRequests {
             }
             underWay[submission.place()] = submission;
         }
-        submission.reserve(operation);
+        submission.apply(operation);
     }
 
     /** One operation on its way. The young collector copies all that is in flight, so it is only this and its bytes. */
-    private final class Submission implements Calls.Receiver, Receipt {
+    private final class Submission implements Applicant, Calls.Receiver, Receipt {
         private final int slot;
         private final long keyHigh;
         private final long keyLow;
@@ -106,6 +107,7 @@ public final class KeyedRequests {
         /** A chain of the retries that have joined it, the latest first. */
         private @Nullable Submission retries;
         private @Nullable Invitation invitation;
+        private Ticket ticket = Ticket.FREE;
         private int executor;
         /** The shard whose reply is awaited. */
         private int shard;
@@ -132,24 +134,47 @@ public final class KeyedRequests {
             return keyHigh == other.keyHigh && keyLow == other.keyLow && Arrays.equals(encoded, other.encoded);
         }
 
+        /** Reserves the key only once both shards have room, so that the second step is never refused. */
+        void apply(Operation operation) {
+            aim(operation);
+            Ticket given = calls.admit(shard, executor, encoded.length, this);
+            if (given == null) return;
+            ticket = given;
+            sendReservation(operation);
+        }
+
+        @Override
+        public long identity() {
+            return keyLow;
+        }
+
+        @Override
+        public void begin(Ticket given) {
+            ticket = given;
+            reserve(operation());
+        }
+
         void reserve(Operation operation) {
+            aim(operation);
+            sendReservation(operation);
+        }
+
+        private void aim(Operation operation) {
+            shard = calls.shardOf(slot);
+            executor = executor(operation, shard);
+        }
+
+        private void sendReservation(Operation operation) {
             Digest fingerprint = Fingerprints.of(sha256, operation, encoded);
             reserved = false;
             since = calls.clock();
-            shard = calls.shardOf(slot);
-            boolean withOperation = aimAt(shard, operation);
+            boolean withOperation = executor == shard;
             Calls.Outbox outbox = calls.outbox(shard, ShardPort.Access.START);
             CommandWriter.reserve(outbox.frame(), slot, keyHigh, keyLow, fingerprint.high(), fingerprint.low(),
                     executor,
                     encoded, 0, withOperation ? encoded.length : 0, withOperation ? submitter.actor() : Actor.NONE);
             outbox.await(this);
             invitation = invitations.consider(operation, executor);
-        }
-
-        /** Chooses the executor for a reservation that goes to this shard, and says whether the operation may go with it. */
-        private boolean aimAt(int owner, Operation operation) {
-            executor = executor(operation, owner);
-            return executor == owner;
         }
 
         @Override
@@ -179,6 +204,7 @@ public final class KeyedRequests {
 
         @Override
         public void fail(Throwable failure) {
+            ticket.giveBack(false);
             close();
             for (Submission each = this; each != null; each = each.retries) {
                 each.submitter.failed(failure);
@@ -263,6 +289,7 @@ public final class KeyedRequests {
         }
 
         private void close() {
+            ticket.giveBack(true);
             if (underWay.length > 0 && equals(underWay[place()])) underWay[place()] = null;
             if (invitation != null) invitation.close();
         }
@@ -288,8 +315,8 @@ public final class KeyedRequests {
         }
 
         private CompletableFuture<Reply> reserveAgainAt(int owner) {
-            boolean withOperation = aimAt(owner, operation());
-            return calls.start(owner, reservationAt(executor, withOperation))
+            executor = executor(operation(), owner);
+            return calls.startAdmitted(owner, reservationAt(executor, executor == owner))
                     .thenApply(reply -> inFull(reply, owner, key(), operation()));
         }
 
