@@ -31,8 +31,17 @@ final class LoopPort implements ShardPort {
 
     @Override
     public CompletableFuture<byte[]> send(int shard, Access access, byte[] frame) {
+        return send(shard, access, frame, access == Access.READ);
+    }
+
+    @Override
+    public CompletableFuture<byte[]> sendToFinish(int shard, byte[] queries) {
+        return send(shard, Access.READ, queries, false);
+    }
+
+    private CompletableFuture<byte[]> send(int shard, Access access, byte[] frame, boolean mayBeShed) {
         lastId = lastId == 0 ? loop.random().nextLong() : lastId + 1;
-        return frames.send(new ShardRequest.Submit(shard, access, new Frame(lastId, frame)));
+        return frames.send(new ShardRequest.Submit(shard, access, new Frame(lastId, frame)), mayBeShed);
     }
 
     @Override

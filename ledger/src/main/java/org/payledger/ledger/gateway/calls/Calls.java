@@ -98,10 +98,13 @@ public final class Calls {
         private final ShardPort.Access access;
         /** Whether its calls are those of a {@link Recall}, which sees to what they still lack. */
         private final boolean isOfRecalls;
+        /** Whether its calls are those of {@link #readToFinish}. */
+        private final boolean finishesReads;
         private final Encoder frame = new Encoder(256);
         private final List<Receiver> waiting = new ArrayList<>();
 
-        private Outbox(int shard, ShardPort.Access access, boolean isOfRecalls) {
+        private Outbox(int shard, ShardPort.Access access, boolean isOfRecalls, boolean finishesReads) {
+            this.finishesReads = finishesReads;
             this.isOfRecalls = isOfRecalls;
             this.shard = shard;
             this.access = access;
@@ -140,20 +143,22 @@ public final class Calls {
         }
 
         private void send(byte[] calls, Receiver[] sent) {
-            port.send(shard, access, calls).whenComplete((replies, failure) -> {
-                if (failure != null) {
-                    fail(sent, 0, failure);
-                    return;
-                }
-                int settled = deliver(shard, replies, sent,
-                        isOfRecalls ? null : new SentFrame(Calls.this, shard, access, calls));
-                if (settled == sent.length) return;
-                if (access == ShardPort.Access.READ && settled > 0) {
-                    send(Frames.withoutQueries(calls, settled), Arrays.copyOfRange(sent, settled, sent.length));
-                } else {
-                    fail(sent, settled, new Unavailable("the answers were too large to be sent together", true));
-                }
-            });
+            (finishesReads ? port.sendToFinish(shard, calls) : port.send(shard, access, calls))
+                    .whenComplete((replies, failure) -> {
+                        if (failure != null) {
+                            fail(sent, 0, failure);
+                            return;
+                        }
+                        int settled = deliver(shard, replies, sent,
+                                isOfRecalls ? null : new SentFrame(Calls.this, shard, access, calls));
+                        if (settled == sent.length) return;
+                        if (access == ShardPort.Access.READ && settled > 0) {
+                            send(Frames.withoutQueries(calls, settled), Arrays.copyOfRange(sent, settled, sent.length));
+                        } else {
+                            fail(sent, settled,
+                                    new Unavailable("the answers were too large to be sent together", true));
+                        }
+                    });
         }
     }
 
@@ -170,6 +175,7 @@ public final class Calls {
     private final Map<Integer, Command.Pass> passes = new HashMap<>();
     private @Nullable Outbox[] outboxes = {};
     private final Map<Integer, Outbox> recallOutboxes = new HashMap<>();
+    private final Map<Integer, Outbox> finishingOutboxes = new HashMap<>();
     private final Map<Expiry, CompletableFuture<Reply>> expiries = new HashMap<>();
     private VolumePort archive = VolumePort.NONE;
     private long clock;
@@ -290,21 +296,36 @@ public final class Calls {
 
     /** A query's time must not be beyond {@link #clock}, since a shard that is behind it is moved up to that. */
     public CompletableFuture<Reply> read(int shard, Query query) {
-        Outbox outbox = outbox(shard, ShardPort.Access.READ);
+        return read(outbox(shard, ShardPort.Access.READ), query);
+    }
+
+    private CompletableFuture<Reply> read(Outbox outbox, Query query) {
+        int shard = outbox.shard;
         Query prepared = recalls.prepare(shard, query);
         CompletableFuture<Reply> reply = outbox.add(Frames.QUERIES, prepared, new FutureReply());
         if (prepared.bulky()) outbox.send();
         return query.asOf() == 0
                 ? reply
                 : reply.thenCompose(first -> first instanceof Reply.Behind
-                        ? write(shard, new Command.Tick()).thenCompose(_ -> read(shard, query))
+                        ? write(shard, new Command.Tick()).thenCompose(_ -> read(outbox, query))
                         : completedFuture(first));
     }
 
     /** Reads what accounts hold. If one has too many expired holds for a read to leave out, it has them released. */
     public CompletableFuture<Reply> readHeld(int shard, Query query) {
-        return read(shard, query).thenCompose(reply -> reply instanceof Reply.Unswept(String account)
-                ? expire(new Expiry(shard, account)).thenCompose(_ -> readHeld(shard, query))
+        return readHeld(outbox(shard, ShardPort.Access.READ), query);
+    }
+
+    /** Like {@link #readHeld}, for work that has been admitted. It is not refused because its shard lags. */
+    public CompletableFuture<Reply> readToFinish(int shard, Query query) {
+        return readHeld(
+                finishingOutboxes.computeIfAbsent(shard, _ -> new Outbox(shard, ShardPort.Access.READ, false, true)),
+                query);
+    }
+
+    private CompletableFuture<Reply> readHeld(Outbox outbox, Query query) {
+        return read(outbox, query).thenCompose(reply -> reply instanceof Reply.Unswept(String account)
+                ? expire(new Expiry(outbox.shard, account)).thenCompose(_ -> readHeld(outbox, query))
                 : completedFuture(reply));
     }
 
@@ -384,7 +405,7 @@ public final class Calls {
         if (index >= outboxes.length) outboxes = Arrays.copyOf(outboxes, index + 1);
         Outbox outbox = outboxes[index];
         if (outbox == null) {
-            outbox = new Outbox(shard, access, false);
+            outbox = new Outbox(shard, access, false, false);
             outboxes[index] = outbox;
         }
         return outbox;
@@ -398,7 +419,8 @@ public final class Calls {
 
     /** Gives the reply as it is. Only such queries share its frame, so that they hold up no others. */
     CompletableFuture<Reply> readAided(int shard, Query.Aided query) {
-        Outbox outbox = recallOutboxes.computeIfAbsent(shard, _ -> new Outbox(shard, ShardPort.Access.READ, true));
+        Outbox outbox = recallOutboxes.computeIfAbsent(shard,
+                _ -> new Outbox(shard, ShardPort.Access.READ, true, false));
         boolean isBulky = query.bulky();
         if (isBulky) outbox.send();
         CompletableFuture<Reply> reply = outbox.add(Frames.QUERIES, query, new FutureReply());

@@ -23,6 +23,11 @@ public interface ShardPort {
      */
     CompletableFuture<byte[]> send(int shard, Access access, byte[] frame);
 
+    /** Sends a frame of queries that finish work which has been paid for. It is not refused because its shard lags. */
+    default CompletableFuture<byte[]> sendToFinish(int shard, byte[] queries) {
+        return send(shard, Access.READ, queries);
+    }
+
     /**
      * Asks for room on the shards that a write needs, which may be one shard twice. Its later steps are not refused for lack of that.
      *
