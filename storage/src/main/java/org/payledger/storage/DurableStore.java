@@ -96,6 +96,9 @@ public interface DurableStore extends Store, AutoCloseable {
     /** Whether the node's filters have outgrown its memory, so that new keys are looked for on disk. Any thread may ask. */
     boolean isShortOfMemory();
 
+    /** Whether a large table is still being read into memory, so that its rows come from disk. Any thread may ask. */
+    boolean isLoading();
+
     /** Whether new work should be refused, because merges are far behind. Any thread may ask. */
     boolean congested();
 

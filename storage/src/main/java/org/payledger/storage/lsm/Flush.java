@@ -47,7 +47,8 @@ final class Flush implements Job {
     @Override
     public long step() throws IOException {
         if (draft == null) {
-            oldest = kind == Kind.WHOLE || tree.peek().runs.length == 0;
+            // A load may have read rows from runs that have been dropped since, so it needs every tombstone.
+            oldest = kind == Kind.WHOLE || (tree.peek().runs.length == 0 && tree.load == null);
             draft = new RunDraft(tree, rows.count(), kind == Kind.WHOLE, segment());
         }
         isCopied = isCopied || !draft.copy(cursor, tree.shape.rowsPerStep(), oldest);

@@ -89,7 +89,7 @@ final class Forest {
     private boolean closed;
     private byte[] page = Bytes.NONE;
 
-    /** It blocks while it loads the resident tables, the filters and the indexes. */
+    /** It blocks while it loads the small resident tables, the filters and the indexes. */
     Forest(LsmStorage storage, Workers workers, Path home, StoreDirectory directory, Manifest manifest,
             List<Run> runs, boolean isProved) throws IOException {
         integrity = new FaultCount(isProved || (runs.isEmpty() && manifest.lastPosition() == 0));
@@ -102,7 +102,7 @@ final class Forest {
         blocks = new BlockCache(storage::maxBlockCacheBytes);
         maxActiveBytes = storage.maxActiveBytes();
         TreeReader[] readers = new TreeReader[trees.length];
-        List<Runnable> undone = new ArrayList<>();
+        List<Runnable> undone = new ArrayList<>(List.of(upkeep::stop));
         List<SummaryFile> summaries = directory.summaries.openAll();
         try {
             for (int i = 0; i < trees.length; i++) {
@@ -113,10 +113,9 @@ final class Forest {
                         workers, upkeep, integrity);
                 undone.add(tree::close);
                 if (!own.isEmpty()) storage.indexes.choose();
-                Memtable whole = Residents.load(tree, storage, () -> newMemtable(true, Residents.rowsOf(tree)));
                 trees[i] = tree;
-                active[i] = whole != null ? whole : newMemtable(false, 0);
-                tree.resident = active[i].resident;
+                active[i] = firstMemtable(tree);
+                tree.resident = active[i].resident || tree.load != null;
                 written[i] = new Probe(tree.placing);
                 if (shape.isWrittenUnread()) staged[i] = new StagedWrites(tree.placing);
                 readers[i] = TreeReader.following(active[i], tree, blocks::find, space);
@@ -135,6 +134,39 @@ final class Forest {
         }
         reader = new LsmView(home, readers, new JournalTail(manifest.journalTail()), manifest.lastPosition());
         reload = new Reload(List.of(trees), storage.indexes);
+    }
+
+    /** A large table is read from its runs until workers have loaded it. A store without workers loads it here. */
+    private Memtable firstMemtable(Tree tree) {
+        Memtable empty = newMemtable(false, 0);
+        if (!Residents.mayFit(tree)) return empty;
+        var load = new TableLoad(tree, upkeep.loads, newMemtable(true, Residents.rowsOf(tree)));
+        if (Residents.isLarge(tree)) load.begin();
+        else
+            load.readNow();
+        Memtable whole = load.canEnd() ? load.end(empty) : null;
+        if (whole == null) return empty;
+        empty.release();
+        return whole;
+    }
+
+    /** Makes a table resident once it has been loaded. */
+    private void tendLoad(int tree) {
+        TableLoad load = trees[tree].load;
+        if (load == null || !load.canEnd()) return;
+        if (load.wantsFlushOf(active[tree].keys())) {
+            freeze(tree);
+            return;
+        }
+        Memtable whole = load.end(active[tree]);
+        if (whole == null) trees[tree].resident = false;
+        else
+            replace(tree, whole);
+    }
+
+    /** Whether workers are still reading a table into memory. Any thread may ask. */
+    boolean isLoading() {
+        return Arrays.stream(trees).map(tree -> tree.load).anyMatch(load -> load != null && load.isReading());
     }
 
     /** Spares a store that has come without its summary from reading every filter for each new key. It blocks. */
@@ -286,6 +318,8 @@ final class Forest {
     }
 
     private void tendResidents() {
+        for (int tree = 0; tree < trees.length; tree++)
+            tendLoad(tree);
         countResidents();
         for (int tree = 0; tree < trees.length; tree++) {
             Memtable table = active[tree];
@@ -353,7 +387,7 @@ final class Forest {
         trees[tree].freeze(changes);
         active[tree] = next;
         weighedBytes[tree] = 0;
-        trees[tree].resident = next.resident;
+        trees[tree].resident = next.resident || trees[tree].load != null;
         reader.replace(tree, reader.trees[tree].followingOn(changes, next));
         upkeep.ordered.add(new Flush(trees[tree], changes, UndoLog.LATEST, full.changedSum(),
                 cached ? Flush.Kind.CACHED : Flush.Kind.PLAIN, nowMicros, () -> backlog.flushed(bytes)));

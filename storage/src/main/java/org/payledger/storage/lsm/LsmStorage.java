@@ -32,6 +32,8 @@ public final class LsmStorage implements Storage {
     private static final int LEAST_BUFFER_SHARE = 8;
     private static final int RESIDENT_BYTES_PER_BUFFER_BYTE = 4;
     private static final int HISTORY_SHARE = 16;
+    private static final int AWAITED_SHARE = 64;
+    private static final long MAX_AWAITED_BYTES = 8 << 20;
     /** Resident tables leave one part in so many to the filters and indexes that new requests read. */
     private static final int LEAST_INDEX_SHARE = 4;
     /** About what a {@code Segment}'s records take in memory. */
@@ -99,6 +101,11 @@ public final class LsmStorage implements Storage {
     long maxResidentBytes(Shape shape) {
         if (!shape.pilesUp()) return Long.MAX_VALUE;
         return Math.max(Residents.SMALL_TABLE_BYTES, bufferBytes / HISTORY_SHARE / Math.max(1, openStores.get()));
+    }
+
+    /** A store waits for a table of this size as it opens. With the usual budget, that takes a tenth of a second or two. */
+    long maxAwaitedBytes() {
+        return Math.clamp(bufferBytes / AWAITED_SHARE, Residents.SMALL_TABLE_BYTES, MAX_AWAITED_BYTES);
     }
 
     /** Some resident table is at least this large. */

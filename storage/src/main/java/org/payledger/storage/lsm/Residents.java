@@ -17,7 +17,7 @@ import org.payledger.storage.lsm.run.Run;
 import org.payledger.storage.lsm.run.RunInfo;
 import org.payledger.storage.lsm.run.Shape;
 
-/** Decides which tables are {@linkplain Memtable resident}, and loads them. */
+/** Decides which tables are {@linkplain Memtable resident}. */
 final class Residents {
     /** A table's changes are flushed before they are so many that sorting them would take much memory. */
     static final int MAX_CHANGED_KEYS = 1 << 20;
@@ -28,7 +28,6 @@ final class Residents {
     private static final int MAX_COPIED_BYTES = 4 << 20;
     private static final int MIN_GARBAGE_BYTES = 1 << 18;
     private static final int LEAST_ROW_BYTES = 40;
-    private static final int ROWS_PER_CHECK = 1 << 14;
 
     private Residents() {}
 
@@ -37,34 +36,15 @@ final class Residents {
         return tree.peek().infos().stream().mapToLong(RunInfo::rows).max().orElse(0);
     }
 
-    /** Reads a whole table from its runs, unless it does not fit in what is left or cannot be read. This blocks. */
-    static @Nullable Memtable load(Tree tree, LsmStorage storage, Supplier<Memtable> empty) {
-        if (tree.shape.use() != Shape.Use.REWRITTEN) return null;
-        long room = Math.min(storage.spareResidentBytes(), storage.maxResidentBytes(tree.shape));
-        if (rowsOf(tree) > 0 && rowsOf(tree) * LEAST_ROW_BYTES > room) return null;
-        Memtable table = empty.get();
-        Probe key = new Probe(tree.placing);
-        long counted = 0;
-        boolean loaded = false;
-        try (var _ = tree.directory.readers.visit()) {
-            Cursor rows = Run.merged(List.of(tree.peek().runs), Bytes.NONE);
-            for (Prefetch window = new Prefetch(); table.load(rows, key, window);) {
-                if (table.keys() % ROWS_PER_CHECK != 0) continue;
-                // Other stores may be loading too.
-                storage.addResidentBytes(table.bytes() - counted);
-                counted = table.bytes();
-                storage.indexes.choose();
-                if (storage.spareResidentBytes() < 0 || table.entries.crowded()) return null;
-            }
-            loaded = true;
-            return table;
-        } catch (DamagedStore | UncheckedIOException failure) {
-            tree.failedToLoad(failure);
-            return null;
-        } finally {
-            storage.addResidentBytes(-counted);
-            if (!loaded) table.release();
-        }
+    /** Whether a table is of a kind that may be resident, and may fit in what is left. */
+    static boolean mayFit(Tree tree) {
+        long room = Math.min(tree.storage.spareResidentBytes(), tree.storage.maxResidentBytes(tree.shape));
+        return tree.shape.use() == Shape.Use.REWRITTEN && (rowsOf(tree) == 0 || rowsOf(tree) * LEAST_ROW_BYTES <= room);
+    }
+
+    /** Whether its store should open without waiting for it to be loaded. */
+    static boolean isLarge(Tree tree) {
+        return rowsOf(tree) * LEAST_ROW_BYTES > tree.storage.maxAwaitedBytes();
     }
 
     /** Every row may move once, as those of earlier releases do, without making it so. */

@@ -46,8 +46,10 @@ final class Tree {
     final FaultCount integrity;
     /** Only for the writer's thread. */
     final DeletedRanges deleted = new DeletedRanges();
-    /** Whether its active memtable is. */
+    /** Whether its active memtable is, or is about to be. */
     volatile boolean resident;
+    /** Set while it is being loaded into memory. */
+    volatile @Nullable TableLoad load;
 
     private final Executor cleaner;
     private final Upkeep upkeep;
@@ -114,6 +116,8 @@ final class Tree {
 
     /** Puts a run, if it had any rows, in place of the oldest frozen changes. */
     void flushed(@Nullable Run run, Flush.Kind kind) {
+        TableLoad loading = load;
+        if (loading != null && run != null) loading.follow(run);
         synchronized (this) {
             Changes oldest = layers.frozen.getLast();
             List<Run> runs = new ArrayList<>(kind == Flush.Kind.WHOLE ? List.of() : List.of(layers.runs));
@@ -340,6 +344,8 @@ final class Tree {
 
     /** Lets go of the layers. The upkeep must have stopped. */
     void close() {
+        TableLoad loading = load;
+        if (loading != null) loading.abandon();
         layers.release();
     }
 }

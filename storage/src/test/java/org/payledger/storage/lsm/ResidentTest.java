@@ -8,12 +8,21 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.store.Keys;
+import org.payledger.ledger.store.RowHash;
+import org.payledger.ledger.store.Slice;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
 import org.payledger.storage.DurableStore;
@@ -24,6 +33,7 @@ import org.payledger.storage.lsm.bytes.Bytes;
 /** Tables that are changed in place, the views of them, and the limits on both. */
 class ResidentTest {
     private static final int BUFFER_BYTES = 1 << 20;
+    private static final int LARGE_ROWS = 60_000;
 
     private static byte[] key(int row) {
         return ByteBuffer.allocate(Long.BYTES).putLong(row * 0x9E3779B97F4A7C15L).array();
@@ -122,6 +132,82 @@ class ResidentTest {
             assertThat(isInMemory(store, 20_000)).isTrue();
             assertHolds(store, 20_000, 1);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+    void aLargeTableServesWhileItIsLoadedAndKeepsEveryChangeOfThatTime(long seed) {
+        SimulatedStore node = new SimulatedStore(seed, 16 * BUFFER_BYTES);
+        LsmStore store = reopenedWithLargeTable(node);
+        assertThat(store.isLoading()).isTrue();
+        assertThat(isInMemory(store, LARGE_ROWS)).isFalse();
+        StoreView early = store.view();
+
+        var random = new SplittableRandom(seed);
+        Map<Integer, byte[]> expected = new HashMap<>();
+        for (int row = 0; row < LARGE_ROWS; row++)
+            expected.put(row, value(1));
+        for (int round = 2; round < 6 || !store.isResident(Table.ACCOUNTS); round++) {
+            assertThat(round).as("rounds until the table is resident").isLessThan(1_000);
+            for (int writes = round < 6 ? random.nextInt(25_000) : 10; writes > 0; writes--) {
+                int row = random.nextInt(LARGE_ROWS + 5_000);
+                byte[] value = random.nextInt(4) == 0 ? null : value(round);
+                assertThat(store.get(Table.ACCOUNTS, key(row))).isEqualTo(expected.put(row, value));
+                writeWithHash(store, row, value);
+            }
+            if (random.nextBoolean()) store.checkpoint(round, node.path("at" + round));
+            store.advance(round * 1_000_000L, 0, Long.MAX_VALUE);
+            node.runFor(random.nextInt(round));
+        }
+
+        assertHolds(early, LARGE_ROWS, 1);
+        early.close();
+        assertThat(store.isLoading()).isFalse();
+        assertThat(isInMemory(store, LARGE_ROWS)).isTrue();
+        assertHoldsExactly(store, expected);
+        try (var check = store.checkMemory()) {
+            check.run();
+        }
+        node.await(store.checkpoint(1_000, node.path("last")));
+        assertThat(store.integrity().faults()).isZero();
+        store.restore(node.path("last"));
+        assertHoldsExactly(store, expected);
+    }
+
+    @Test
+    void aStoreThatClosesWhileItLoadsGivesItsMemoryBack() {
+        SimulatedStore node = new SimulatedStore(1, 16 * BUFFER_BYTES);
+        long spare = node.storage.spareResidentBytes();
+        LsmStore store = reopenedWithLargeTable(node);
+        node.runUntil(() -> node.storage.spareResidentBytes() < spare - BUFFER_BYTES / 2);
+        assertThat(store.isLoading()).isTrue();
+        store.close();
+        assertThat(node.storage.spareResidentBytes()).isEqualTo(spare);
+    }
+
+    private static LsmStore reopenedWithLargeTable(SimulatedStore node) {
+        try (LsmStore store = node.open("store")) {
+            for (int row = 0; row < LARGE_ROWS; row++)
+                writeWithHash(store, row, value(1));
+            node.await(store.checkpoint(1, node.path("first")));
+        }
+        return node.openAt("first", "store");
+    }
+
+    private static void writeWithHash(DurableStore store, int row, byte @Nullable [] value) {
+        byte[] key = key(row);
+        byte[] bytes = value == null ? Bytes.NONE : value;
+        int length = value == null ? RowHash.DELETED : value.length;
+        store.write(Table.ACCOUNTS, key, key.length, bytes, 0, length, RowHash.of(key, 0, key.length, bytes, 0, length),
+                Slice.NOWHERE);
+    }
+
+    private static void assertHoldsExactly(StoreReader store, Map<Integer, byte[]> expected) {
+        expected.forEach((row, value) -> assertThat(store.get(Table.ACCOUNTS, key(row))).isEqualTo(value));
+        long[] rows = new long[2];
+        store.scan(Table.ACCOUNTS, Bytes.NONE, (_, _) -> ++rows[0] > 0);
+        store.forEachValue(Table.ACCOUNTS, _ -> rows[1]++);
+        assertThat(rows).containsOnly(expected.values().stream().filter(Objects::nonNull).count());
     }
 
     @Test

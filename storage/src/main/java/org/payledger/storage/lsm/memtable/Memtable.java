@@ -219,7 +219,7 @@ public final class Memtable extends Counted {
             sum += term;
             key.set(row.key, row.keyOffset, row.keyLength);
             window.addresses[count] = add(UndoLog.LOADED, key, row.value, row.valueOffset, row.valueLength,
-                    (int) (row.checksum == Row.NO_CHECKSUM ? term : row.checksum));
+                    checksumOf(row, term));
             window.places[count] = index.firstSlot(key.tag);
             window.tags[count++] = key.tag;
         }
@@ -227,6 +227,27 @@ public final class Memtable extends Counted {
         for (int i = 0; i < count; i++)
             index.set(window.tags[i], Entries.NONE, window.addresses[i]);
         return count == Prefetch.ROWS;
+    }
+
+    /** Loads a later row or tombstone, in place of any that was loaded under its key. No reader may have seen the memtable. */
+    public void reload(Row row, Probe key) {
+        key.set(row.key, row.keyOffset, row.keyLength);
+        int address = index.findForWriting(key.tag, key);
+        if (address == Entries.NONE && row.deleted()) return;
+        long term = row.term();
+        int checksum = checksumOf(row, term);
+        sum += term;
+        if (address == Entries.NONE) {
+            index.fill(key.tag, add(UndoLog.LOADED, key, row.value, row.valueOffset, row.valueLength, checksum));
+            return;
+        }
+        sum -= termAt(address, key);
+        int moved = entries.overwrite(address, key, row.value, row.valueOffset, row.valueLength, checksum);
+        if (moved != address) index.set(key.tag, address, moved);
+    }
+
+    private static int checksumOf(Row row, long term) {
+        return (int) (row.checksum == Row.NO_CHECKSUM ? term : row.checksum);
     }
 
     private int add(long stamp, Probe key, byte[] value, int valueOffset, int valueLength, int checksum) {

@@ -14,7 +14,7 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A store's background jobs. Each of its two lanes runs one step at a time. Once the store has failed or stopped, every
+ * A store's background jobs. Each of its lanes runs one step at a time. Once the store has failed or stopped, every
  * job ends with that reason. Thread-safe.
  */
 public final class Upkeep {
@@ -22,6 +22,8 @@ public final class Upkeep {
     public final Lane ordered = new Lane();
     /** Merges: those that are behind, and of those the shortest first, so that small runs do not pile up behind a long one. */
     public final Lane merges = new Lane();
+    /** The loading of resident tables, in the order that it was asked for. */
+    public final Lane loads = new Lane();
 
     /** Counts the changes to any tree's layers, after each is made. */
     public final AtomicLong layerChanges = new AtomicLong();
@@ -47,7 +49,7 @@ public final class Upkeep {
     }
 
     public boolean isIdle() {
-        return ordered.isEmpty() && merges.isEmpty();
+        return ordered.isEmpty() && merges.isEmpty() && loads.isEmpty();
     }
 
     /** Ends every job. It lets a step that is under way finish, but waits for none that has yet to start. */
@@ -58,6 +60,7 @@ public final class Upkeep {
             while (!isIdle()) {
                 ordered.advance();
                 merges.advance();
+                loads.advance();
             }
         } finally {
             stepping.writeLock().unlock();
