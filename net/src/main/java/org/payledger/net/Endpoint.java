@@ -156,6 +156,10 @@ final class Endpoint {
         return mesh.processes();
     }
 
+    boolean isWarm() {
+        return mesh.isWarm();
+    }
+
     boolean isDown(int node) {
         return link(node, false).isDown();
     }
@@ -201,7 +205,8 @@ final class Endpoint {
 
     private void answered(Message answer) {
         if (answer.routed()) headroom.answered(answer.from(), answer.room());
-        if (answer.room() && hasRoom()) link(answer.from(), false).prepare();
+        // A handshake takes a cold node far longer than the hops that it would save.
+        if (answer.room() && hasRoom() && isWarm()) link(answer.from(), false).prepare();
         calls.answered(answer);
     }
 
@@ -233,7 +238,7 @@ final class Endpoint {
         if (message.to() == self()) return null;
         if (message.isAnswer()) return link(message.stepBack(), bulk);
         boolean direct = bulk || !message.routed();
-        return link(direct ? message.to() : mesh.grid().nextHop(self(), message, this::isWell), bulk);
+        return link(direct ? message.to() : mesh.grid().nextHop(self(), message, this::isWell, this::mayRelay), bulk);
     }
 
     private @Nullable CallFailed dispatch(Message message, @Nullable Link link) {
@@ -244,6 +249,10 @@ final class Endpoint {
 
     private boolean isWell(int node) {
         return link(node, false).isWell();
+    }
+
+    private boolean mayRelay(int node) {
+        return link(node, false).mayRelay();
     }
 
     private Link link(int node, boolean bulk) {

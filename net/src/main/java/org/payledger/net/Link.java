@@ -32,6 +32,7 @@ final class Link {
     private static final int TICKS_TO_REPLACE = 45;
     /** How long calls fail at once after a dial did, so that a dead peer is not dialled in a tight loop. */
     private static final long REDIAL_NANOS = MILLISECONDS.toNanos(25);
+    private static final long COLD_PING_NANOS = MILLISECONDS.toNanos(500);
     private static final long IDLE_NANOS = MINUTES.toNanos(5);
     private static final long MAX_UNSENT_BYTES = 2L * Network.MAX_PAYLOAD_BYTES;
     /** Waiting for more than this would save no packet. */
@@ -70,6 +71,9 @@ final class Link {
     private boolean suspect;
     /** Whether another node has said that the peer is silent, so that this one need not say so again. */
     private boolean warned;
+    /** Whether the peer has come back while this node was warm, and has yet to say that it is warm too. */
+    private boolean cold;
+    private long askColdNanos;
 
     Link(Endpoint endpoint, int node, boolean bulk) {
         this.endpoint = endpoint;
@@ -77,6 +81,7 @@ final class Link {
         this.bulk = bulk;
         loop = endpoint.loop();
         wroteOutOfTurnNanos = loop.nanoTime();
+        askColdNanos = loop.nanoTime();
     }
 
     int node() {
@@ -172,7 +177,17 @@ final class Link {
         return null;
     }
 
-    /** Whether calls may be routed through the peer. Asking keeps up the attempts to reach one that is not well. */
+    /** Whether calls for other nodes may be routed through the peer. Asking keeps up the pings to one that is cold. */
+    boolean mayRelay() {
+        if (!isWell()) return false;
+        if (cold && loop.nanoTime() - askColdNanos >= 0) {
+            askColdNanos = loop.nanoTime() + COLD_PING_NANOS;
+            send(Message.PING);
+        }
+        return !cold;
+    }
+
+    /** Whether the peer answers. Asking keeps up the attempts to reach one that is not well. */
     boolean isWell() {
         if (suspect && connection() == null) redial();
         return !suspect;
@@ -336,6 +351,7 @@ final class Link {
     private void opened(Connection connection) {
         endpoint.processes().put(node, connection.process());
         failedDial = null;
+        cold |= suspect && endpoint.isWarm();
         suspect = false;
         silentTicks = 0;
         if (idleTimer == null) idleTimer = loop.schedule(IDLE_NANOS, this::closeIfIdle);
@@ -414,8 +430,9 @@ final class Link {
         @Override
         public void received(Message message) {
             switch (message.kind()) {
-                case PING -> connection.write(List.of(Message.PONG), () -> {});
-                case PONG, UNKNOWN -> {
+                case PING -> connection.write(List.of(endpoint.isWarm() ? Message.PONG : Message.COLD_PONG), () -> {});
+                case PONG -> cold &= message.payload().length > 0;
+                case UNKNOWN -> {
                 }
                 case GOODBYE -> {
                     connection.close();

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -21,6 +22,7 @@ public final class Mesh implements Network, Sockets.Acceptor {
     private final Complaints complaints = new Complaints();
     private final RoutedRequests routedRequests = new RoutedRequests();
     private volatile IntPredicate withEarlierReleases = _ -> true;
+    private volatile BooleanSupplier isWarm = () -> true;
 
     /**
      * @param process the random number by which peers know this process
@@ -53,6 +55,15 @@ public final class Mesh implements Network, Sockets.Acceptor {
 
     boolean worksWith(int releasesBehind) {
         return withEarlierReleases.test(releasesBehind);
+    }
+
+    @Override
+    public void relayWhile(BooleanSupplier warm) {
+        isWarm = warm;
+    }
+
+    boolean isWarm() {
+        return isWarm.getAsBoolean();
     }
 
     @Override

@@ -34,6 +34,8 @@ public record Message(Kind kind, int service, boolean routed, boolean room, int[
     static final int[] NO_HOPS = {};
     static final Message PING = onLink(Kind.PING, new byte[0]);
     static final Message PONG = onLink(Kind.PONG, new byte[0]);
+    /** The answer of a node that is too cold to relay. Earlier releases read it as any other. */
+    static final Message COLD_PONG = onLink(Kind.PONG, new byte[1]);
 
     private static final int CHECKED_BYTES = HEADER_BYTES - Integer.BYTES;
     private static final int BODY_CHECKSUM_OFFSET = CHECKED_BYTES - Integer.BYTES;

@@ -135,7 +135,7 @@ public final class NettySockets implements Sockets {
             return result;
         }
         var attempt = new Attempt(owner, node, address, (byte) (loop % BULK_BIT | (bulk ? BULK_BIT : 0)), result);
-        owner.offload(Workers.BACKGROUND, address::resolveAll)
+        owner.offload(Workers.URGENT, address::resolveAll)
                 .whenComplete((hosts, failure) -> {
                     if (failure == null) {
                         attempt.connect(hosts);

@@ -1,6 +1,7 @@
 package org.payledger.net;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * One node's view of its peers, which it knows by number. Any thread may call it, and a loop does so without a lock.
@@ -54,6 +55,12 @@ public interface Network {
     default void whenWritable(int node, Runnable task) {
         task.run();
     }
+
+    /**
+     * Says when this node is warm. The warm nodes that have found it unreachable route round it until then. Cold ones do not, so
+     * nodes that start together use the grid as it is drawn.
+     */
+    default void relayWhile(BooleanSupplier isWarm) {}
 
     /** Sets the receiver of a service's one-way messages. Until then they are dropped. */
     void receive(Service service, Receiver receiver);

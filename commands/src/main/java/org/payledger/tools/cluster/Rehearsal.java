@@ -40,7 +40,6 @@ final class Rehearsal implements WarmUp {
 
     private final NodeDirectory real;
     private final Callable<List<Site>> sites;
-    private final long madeNanos = System.nanoTime();
 
     Rehearsal(NodeDirectory real) {
         this(real, ThrowawayCluster::freeSites);
@@ -56,10 +55,9 @@ final class Rehearsal implements WarmUp {
         // A node that was killed in a rehearsal has left one.
         Disk.deleteTree(real.rehearsal());
         NodeConfig config = real.readConfig();
-        Duration allowed = config.tuningOrDefault().warmUp();
-        // Catching up has run much of the same code, and a short rehearsal would only load its own classes.
-        Duration limit = allowed.minusNanos(System.nanoTime() - madeNanos);
-        if (limit.compareTo(allowed.dividedBy(2)) <= 0 || !hasRoom() || !worthwhile.getAsBoolean()) return;
+        // However long it took to catch up, that has run none of the code of a leader or for callers.
+        Duration limit = config.tuningOrDefault().warmUp();
+        if (!limit.isPositive() || !hasRoom() || !worthwhile.getAsBoolean()) return;
         LOG.info("Warming up for at most {} s before listening", limit.toSeconds());
         long startNanos = System.nanoTime();
         // The JDK's one thread for timeouts takes after whoever starts it, so that must not be the rehearsal.

@@ -13,6 +13,7 @@ import org.payledger.codec.Decoder;
 import org.payledger.consensus.Arbiter;
 import org.payledger.consensus.core.Lineage;
 import org.payledger.consensus.core.Raft;
+import org.payledger.net.Grid;
 import org.payledger.runtime.Loop;
 
 /**
@@ -95,8 +96,11 @@ final class Lookout {
         List<Integer> asked = isBrief ? List.of() : audience(run);
         boolean isFirst = raft.log().last().isFounding();
         Map<Integer, Lineage> found = new TreeMap<>();
+        var compare = new Request.Compare();
         CompletableFuture<?> answers = CompletableFuture.allOf(asked.stream()
-                .map(node -> site.ask(node, new Request.Compare())
+                .map(node -> (asked.size() < Grid.MOST_DIRECT
+                        ? site.ask(node, compare)
+                        : site.askThroughGrid(node, compare))
                         .thenAccept(answer -> found.put(node, Wire.LINEAGES.read(new Decoder(answer)))))
                 .toArray(CompletableFuture<?>[]::new)).exceptionally(_ -> null);
         // The arbiter announces an election that it agrees to, so it is asked last.

@@ -13,6 +13,7 @@ import org.payledger.consensus.core.Lineage;
 import org.payledger.consensus.core.Message;
 import org.payledger.consensus.core.Timing;
 import org.payledger.consensus.log.DiskFreshnessMarker;
+import org.payledger.net.CallFailed;
 import org.payledger.net.Lane;
 import org.payledger.net.Network;
 import org.payledger.net.Service;
@@ -23,6 +24,9 @@ record Site(int group, ConsensusOptions options, Network network, Loop loop, int
         DiskFreshnessMarker freshnessMarker,
         Supplier<? extends Collection<Integer>> hint, Roster roster, SharedRoom room, CopyBudget copies, Timing timing,
         ReplicaDirectory directory, WriteTotals written) {
+    /** Each hop may first need a handshake between two cold nodes. */
+    private static final long GRID_TIMEOUT_MILLIS = 3_000;
+
     Site(int group, ConsensusOptions options, Network network, Loop loop, int cores,
             DiskFreshnessMarker freshnessMarker,
             Supplier<? extends Collection<Integer>> hint, Roster roster, SharedRoom room, CopyBudget copies) {
@@ -59,7 +63,21 @@ record Site(int group, ConsensusOptions options, Network network, Loop loop, int
     }
 
     CompletableFuture<byte[]> ask(int node, Request request, long timeoutMillis) {
-        Lane lane = request instanceof Request.OfCheckpoint ? Lane.BULK : Lane.CONTROL;
+        return ask(node, request, request instanceof Request.OfCheckpoint ? Lane.BULK : Lane.CONTROL, timeoutMillis);
+    }
+
+    /**
+     * The same for a request that goes to every node of a large cluster, and may arrive twice. It takes the grid, since a handshake with
+     * each node would cost seconds. Only a node that cannot be reached that way is asked directly.
+     */
+    CompletableFuture<byte[]> askThroughGrid(int node, Request request) {
+        return ask(node, request, Lane.ROUTED, GRID_TIMEOUT_MILLIS).exceptionallyCompose(
+                failure -> CallFailed.is(failure, CallFailed.Reason.REFUSED)
+                        ? CompletableFuture.failedFuture(failure)
+                        : ask(node, request));
+    }
+
+    private CompletableFuture<byte[]> ask(int node, Request request, Lane lane, long timeoutMillis) {
         return network.call(node, Service.RECOVERY, lane, Wire.encode(group, request), timeoutMillis)
                 .whenCompleteAsync((_, _) -> {}, loop);
     }

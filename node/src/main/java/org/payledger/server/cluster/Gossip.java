@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -68,7 +69,10 @@ public final class Gossip {
     private final Loop loop;
     private final Maps maps;
     private final MedianClock clock;
+    /** Counts from when it first had a replica that was caught up. */
     private final Warmth warmth;
+    /** Counts from when it had started, whether or not it holds a replica. */
+    private final Warmth sinceStart;
     private final Slowness slowness;
     private final Elders elders;
     private final Map<Integer, Contact> contacts = new ConcurrentHashMap<>();
@@ -80,6 +84,7 @@ public final class Gossip {
     private volatile Sightings sightings = Sightings.NONE;
     private volatile @Nullable Census census;
     private volatile Supplier<Hindrance> hindrance = () -> Hindrance.NONE;
+    private volatile BooleanSupplier hasStarted = () -> false;
     private List<Integer> distant = List.of();
     private long mapVersion;
     private long ticks;
@@ -93,6 +98,8 @@ public final class Gossip {
         this.loop = loop;
         elders = new Elders(network, maps, TIMEOUT_MILLIS, this::fetchIfLater);
         warmth = new Warmth(() -> NANOSECONDS.toMillis(loop.nanoTime()), compilingMillis);
+        sinceStart = new Warmth(() -> NANOSECONDS.toMillis(loop.nanoTime()), compilingMillis);
+        network.relayWhile(sinceStart::isWarm);
         heardNanos = loop.nanoTime() - IN_TOUCH_NANOS;
     }
 
@@ -108,6 +115,11 @@ public final class Gossip {
         hindrance = new HindranceMeter(loop, core, writeNanos, this::askWhoElseStalls, this::tellIfHindered)::hindrance;
     }
 
+    /** Until a condition holds, this node counts as cold however little its compilers do. */
+    public void startsWhen(BooleanSupplier condition) {
+        hasStarted = condition;
+    }
+
     /** Runs a task on the loop whenever a neighbour turns out to be far better off. A node that stalls has few rounds to wait for. */
     public void whenHindered(Runnable task) {
         whenHindered.add(task);
@@ -119,7 +131,8 @@ public final class Gossip {
         this.census = census;
         Supplier<byte[]> pong = () -> Codec.of(Pong.class)
                 .encode(new Pong(clock.ownMicros(), maps.current().version(), maps.statedVersion(),
-                        fitToLead.get(), warmth.isWarm(), slowness.nanos(), sightings.own(), clock.jumpMicros(),
+                        fitToLead.get(), warmth.isWarm() && hasStarted.getAsBoolean(), slowness.nanos(),
+                        sightings.own(), clock.jumpMicros(),
                         hindrance.get(), clock.tieBreak.memoryOf(network.self()), loop.nanoTime() / 1000,
                         copies.get(), slowness.lately(), clock.synchronisedMicros()));
         network.serve(Service.CLUSTER, (from, request, responder) -> {
@@ -366,6 +379,7 @@ public final class Gossip {
 
     private void tick(boolean working) {
         warmth.look(working);
+        sinceStart.look(hasStarted.getAsBoolean());
         Slowness.Lately before = slowness.lately();
         slowness.measure();
         if (before != null && Objects.requireNonNull(slowness.lately()).surelyNanos() > before.surelyNanos())

@@ -104,6 +104,7 @@ public final class Node {
     private final MapRegister ownRegister;
     private final Chore movingSlots;
     private final Maintenance maintenance;
+    private volatile boolean listening;
     private volatile boolean stopping;
     private volatile long ledEra;
 
@@ -138,6 +139,7 @@ public final class Node {
                 new Gossip(network, loop, maps, clock, environment.compilingMillis(), environment.probeNanos()),
                 environment.rebuildAfter());
         cluster.gossip().carry(hosts);
+        cluster.gossip().startsWhen(() -> listening && hosts.all().stream().noneMatch(ShardHost::isLoading));
         cluster.gossip().measure(environment.core(),
                 () -> hosts.all().stream().mapToLong(host -> host.replica().writeNanos()).max().orElse(0));
         archiver = new Archiver(loop, maps, cluster.register(), cluster.gossip(), hosts, network,
@@ -193,6 +195,7 @@ public final class Node {
 
     /** Says that the node now takes callers. Only then is a new node given replicas. */
     public void listens() {
+        listening = true;
         reconciler.listens();
     }
 

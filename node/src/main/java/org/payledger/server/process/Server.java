@@ -172,7 +172,7 @@ public final class Server implements AutoCloseable {
         if (unsupported().isDone()) throw new IOException(unsupported().join());
         // A lone node is for development, where a quick start matters more.
         warmUp.run(Neighbourhood.worthWarmingUp(isNew && maps.current().members().size() > 1,
-                () -> Neighbourhood.survey(maps.current().neighboursOf(config.node()), census)));
+                () -> Neighbourhood.survey(Neighbourhood.of(config.node(), maps.current()), census)));
 
         var listener = new HttpServer.Listener(config.httpListen().resolve(), loops.forCallers(),
                 config.tls() == null ? null : () -> requireNonNull(credentials.certificates().clients()),

@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.payledger.server.audit.findings.AuditStatus;
 import org.payledger.server.cluster.NodeReport;
+import org.payledger.server.host.log.ClusterVersions;
 
 class NeighbourhoodTest {
     @ParameterizedTest(name = "{0}")
@@ -38,8 +39,19 @@ class NeighbourhoodTest {
         assertThat(worthwhile.getAsBoolean()).isFalse();
     }
 
+    @Test
+    void aNodeThatIsLateInARestartOfAllServesAtOnce() {
+        assertThat(Neighbourhood.worthWarmingUp(false, () -> of(2, 2, 5000, 15_000)).getAsBoolean()).isFalse();
+    }
+
     private static Neighbourhood of(int size, int serving, int rate) {
+        return of(size, serving, rate, 3_600_000);
+    }
+
+    private static Neighbourhood of(int size, int serving, int rate, long ageMillis) {
         return new Neighbourhood(size, Collections.nCopies(serving,
-                new NodeReport(1, "", true, 0, rate, 0, 0, List.of(), new AuditStatus(0, List.of()), List.of())));
+                new NodeReport(1, "", ClusterVersions.THIS_RELEASE, true, 0, rate, 0, 0, List.of(),
+                        new AuditStatus(0, List.of()), List.of(), null, null, null, null, null, null, null, null,
+                        new NodeReport.Life(1, ageMillis))));
     }
 }
