@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Room is counted in bytes of {@link Exchange#cost}. It is a fixed amount or, for writes, what the lane has finished
  * in the last 300 ms if that is more, so that a slow disk or a distant peer does not starve it. Callers take turns,
- * and one that has next to nothing under way needs no room. What is {@linkplain #park parked} takes none.
+ * and one that has next to nothing under way needs no room. What is {@linkplain #park parked} or {@linkplain #letOff let off} takes none.
  *
  * <p>A caller floods the lane once its line has stayed long for 750 ms of the lane's work, or has many requests within a
  * second of a refusal. Its newest requests then go first, since their senders are surely still there. A burst or a
@@ -90,6 +90,7 @@ final class Admission {
     private final ArrayDeque<Line> turns = new ArrayDeque<>();
     private long underWay;
     private long parked;
+    private long straggling;
     private long matchedRoom;
     private long startedInTurn;
     private long sliceNanos;
@@ -159,7 +160,7 @@ final class Admission {
     }
 
     boolean hasRoom() {
-        long taken = underWay - Math.min(parked, Math.max(mostRoom, LARGEST_BYTES));
+        long taken = underWay - Math.min(Math.max(parked, straggling), Math.max(mostRoom, LARGEST_BYTES));
         return (pacedBytesPerSecond == 0 || nowNanos >= restedNanos) && taken < Math.max(room(), matchedRoom);
     }
 
@@ -169,6 +170,11 @@ final class Admission {
      */
     void park(long change) {
         parked += change;
+    }
+
+    /** Says how much of what is under way is taken to wait for a slow shard, whose bulkhead bounds it. It is let off like what is parked. */
+    void letOff(long cost) {
+        straggling = cost;
     }
 
     boolean mayStart(Waiter waiter) {

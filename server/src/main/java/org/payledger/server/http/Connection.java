@@ -336,6 +336,7 @@ final class Connection implements Occupant, Transport.Receiver {
             answer(exchange, AnswerWriter.STREAM_OPENED);
             return;
         }
+        exchange.handledNanos = loop.nowNanos();
         charge(exchange, exchange.charge(lastReadBytes));
         exchange.takeShare();
         exchange.handle();
@@ -344,11 +345,13 @@ final class Connection implements Occupant, Transport.Receiver {
     void charge(Exchange exchange, int cost) {
         underWayBytes += cost;
         loop.admission(exchange.lane).started(cost);
+        loop.stragglers(exchange.lane).add(exchange.handledNanos, cost);
     }
 
     /** Takes the answer to a request that was started. */
     void finish(Exchange exchange, Response response) {
         underWayBytes -= exchange.cost;
+        loop.stragglers(exchange.lane).add(exchange.handledNanos, -exchange.cost);
         exchange.leaveShare();
         if (response.status() < 300 && exchange.lane == Lane.NOTIFICATIONS) recognize();
         loop.readClock();

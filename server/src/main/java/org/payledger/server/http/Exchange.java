@@ -60,6 +60,8 @@ final class Exchange implements Request, Admission.Waiter, BiConsumer<Response, 
     boolean isBegun;
     /** What it is charged while it is under way. */
     int cost;
+    /** When it started. */
+    long handledNanos = RequestLog.NEVER;
     /** See {@link #expectLengths}. */
     int lengths = 1;
     /** The answer, if it has to wait for its turn, and the request whose turn is next. */
@@ -70,7 +72,6 @@ final class Exchange implements Request, Admission.Waiter, BiConsumer<Response, 
 
     private final long startNanos;
     private long confirmedNanos;
-    private long handledNanos = RequestLog.NEVER;
     private long keyReservedNanos = RequestLog.NEVER;
     private String traceparent = "";
     private Unavailable.@Nullable Blame blame;
@@ -394,7 +395,6 @@ final class Exchange implements Request, Admission.Waiter, BiConsumer<Response, 
 
     void handle() {
         connection.loop.countRequest();
-        handledNanos = connection.loop.nowNanos();
         CompletableFuture<Response> answer;
         try {
             traceparent = head().listHeader(Header.TRACEPARENT);

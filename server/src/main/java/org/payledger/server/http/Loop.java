@@ -42,6 +42,8 @@ final class Loop {
     private final Output staging = new Output();
     private final Occupancy occupancy;
     private final Admission[] lanes;
+    private final Stragglers[] stragglers = Arrays.stream(LANES).map(_ -> new Stragglers(System.nanoTime()))
+            .toArray(Stragglers[]::new);
     /** Connections with something to parse or to send. */
     private final Queue<Connection> readyKnown = new ArrayDeque<>();
     private final Queue<Connection> readyStrangers = new ArrayDeque<>();
@@ -87,6 +89,10 @@ final class Loop {
 
     Admission admission(Lane lane) {
         return lanes[lane.ordinal()];
+    }
+
+    Stragglers stragglers(Lane lane) {
+        return stragglers[lane.ordinal()];
     }
 
     Guard guard() {
@@ -221,6 +227,8 @@ final class Loop {
             admission(Lane.READS).match(writes);
             boolean behind = false;
             for (Lane lane : LANES) {
+                if (lane.grows)
+                    admission(lane).letOff(gateway.calls.hasTroubledShard() ? stragglers(lane).cost(nowNanos) : 0);
                 admission(lane).pace(writes.isBusy() ? lane.pace(writes.rate()) : 0);
                 boolean yields = !readyKnown.isEmpty() || (behind && lane.yields());
                 if (forAll || !yields) behind |= admission(lane).startSome();

@@ -16,25 +16,31 @@ import org.payledger.runtime.Loop;
  * Keeps the writes for a shard in {@link Trouble} from taking the room that other shards' writes need. <b>A request is refused before its
  * first step or not at all.</b> It takes <b>places</b> in the bulkhead of each shard that it needs, and holds them until it ends.
  *
- * <p>Places are limited only while the shard is in trouble. Its bulkhead then has a short line, in which the oldest request goes first and
+ * <p>Places are limited only while the shard is in trouble. Its bulkhead then has a line as long, in which the oldest request goes first and
  * the youngest is refused. A retry has the age of its first attempt, so none starves. It belongs to one loop.
  */
 final class Bulkheads {
-    /** What all slow shards share. With their lines, that is about half of the least room of a lane. */
-    static final int SHARED_PLACES = 512;
-    /** They share what has ended in about this time, if that is more. A lane has room for four times as much. */
-    private static final double HORIZON_NANOS = (double) MILLISECONDS.toNanos(75);
-    static final int LEAST_PLACES = 48;
+    /** What all slow shards share, however slow they are. */
+    private static final int SHARED_PLACES = 512;
+    private static final int LEAST_PLACES = 48;
+    /** The most that they share, which with their lines is what a lane lets off. */
+    private static final int MOST_PLACES = 8192;
+    /**
+     * A slow disk is latency, and no lack of room. So a shard gets as many more places as it has served in about the last
+     * {@link #HORIZON_NANOS} within this time, which leaves its steps well short of their deadline.
+     */
+    private static final long TIMELY_NANOS = MILLISECONDS.toNanos(1400);
+    private static final double HORIZON_NANOS = (double) MILLISECONDS.toNanos(2000);
     /** A request takes a place for each so many bytes, which is about the size of a payment. */
     private static final int PLACE_BYTES = 64;
-    static final long WAIT_NANOS = MILLISECONDS.toNanos(1000);
+    private static final long WAIT_NANOS = MILLISECONDS.toNanos(2000);
     /** The age of a request that fails with no age known. Its retry so goes before work that has not begun. */
     private static final long BEGUN_NANOS = MILLISECONDS.toNanos(Replicas.DEADLINE_MILLIS);
 
     private final Loop loop;
     private final Seniority seniority;
     private final List<Bulkhead> byShard = new ArrayList<>();
-    private double endedLately;
+    private int troubled;
     private long tendedNanos;
     private long arrivals;
 
@@ -47,14 +53,15 @@ final class Bulkheads {
     /** See {@link org.payledger.ledger.gateway.calls.ShardPort#admit}. */
     Applicant.@Nullable Ticket admit(int shard, int other, int bytes, Applicant applicant) {
         var request = new Request(of(shard), of(other), Math.max(1, bytes / PLACE_BYTES), applicant);
-        Bulkhead closed = !request.first.isOpen() ? request.first : !request.second.isOpen() ? request.second : null;
-        if (closed == null) {
+        if (request.first.isOpen() && request.second.isOpen()) {
             request.takePlaces();
             return request;
         }
         long now = loop.nanoTime();
         request.isNoted = true;
-        closed.lineUp(new Waiter(request, seniority.note(applicant.identity(), now, now), ++arrivals, now, false));
+        // If it had to come to the front of two lines at once, younger requests would always have one of them.
+        Bulkhead tighter = request.second.isTighterThan(request.first) ? request.second : request.first;
+        tighter.lineUp(new Waiter(request, seniority.note(applicant.identity(), now, now), ++arrivals, now));
         return null;
     }
 
@@ -67,14 +74,23 @@ final class Bulkheads {
         return of(shard).trouble != null;
     }
 
+    boolean hasLine(int shard) {
+        return of(shard).linedUp > 0;
+    }
+
+    boolean hasTroubledShard() {
+        return troubled > 0;
+    }
+
     /** Shares out the places, and ends the waits that are over. Call it often while any shard is in trouble. */
     void tend(long now) {
-        endedLately *= StrictMath.exp((tendedNanos - now) / HORIZON_NANOS);
+        double kept = StrictMath.exp((tendedNanos - now) / HORIZON_NANOS);
         tendedNanos = now;
-        long troubled = byShard.stream().filter(bulkhead -> bulkhead.trouble != null).count();
-        int share = Math.max(LEAST_PLACES, (int) (Math.max(SHARED_PLACES, endedLately) / Math.max(1, troubled)));
-        for (Bulkhead bulkhead : byShard)
-            bulkhead.resize(share, now);
+        troubled = (int) byShard.stream().filter(bulkhead -> bulkhead.trouble != null).count();
+        for (Bulkhead bulkhead : byShard) {
+            bulkhead.servedLately *= kept;
+            bulkhead.resize(now);
+        }
     }
 
     private Bulkhead of(int shard) {
@@ -83,9 +99,8 @@ final class Bulkheads {
         return byShard.get(shard);
     }
 
-    /** @param hasHadTurn whether it has come to the front of its other shard's line already */
-    private record Waiter(Request request, long bornNanos, long number, long arrivedNanos,
-            boolean hasHadTurn) implements Comparable<Waiter> {
+    private record Waiter(Request request, long bornNanos, long number,
+            long arrivedNanos) implements Comparable<Waiter> {
         @Override
         public int compareTo(Waiter other) {
             return bornNanos == other.bornNanos
@@ -100,6 +115,7 @@ final class Bulkheads {
         private @Nullable Trouble trouble;
         private int places = Integer.MAX_VALUE;
         private int taken;
+        private double servedLately;
         private int linePlaces = Integer.MAX_VALUE;
         private int linedUp;
         private boolean moveDue;
@@ -112,14 +128,24 @@ final class Bulkheads {
             return taken < places && linedUp == 0;
         }
 
-        void resize(int share, long now) {
+        boolean isTighterThan(Bulkhead other) {
+            if (isOpen() != other.isOpen()) return other.isOpen();
+            if (trouble != other.trouble)
+                return trouble != null && (other.trouble == null || trouble.compareTo(other.trouble) > 0);
+            return !line.isEmpty() && (other.line.isEmpty() || line.getFirst().compareTo(other.line.getFirst()) < 0);
+        }
+
+        void resize(long now) {
+            int sharers = Math.max(1, troubled);
+            int share = Math.max(LEAST_PLACES,
+                    Math.min(SHARED_PLACES / sharers + (int) servedLately, MOST_PLACES / sharers));
             places = switch (trouble) {
                 case null -> Integer.MAX_VALUE;
                 case SLOW -> share;
                 case FULL -> 0;
                 case SILENT -> LEAST_PLACES;
             };
-            linePlaces = trouble == null ? Integer.MAX_VALUE : trouble == Trouble.SILENT ? 0 : share / 2;
+            linePlaces = trouble == null ? Integer.MAX_VALUE : trouble == Trouble.SILENT ? 0 : share;
             if (line.isEmpty()) return;
             moveSoon();
             if (trouble == null) return;
@@ -135,8 +161,9 @@ final class Bulkheads {
             refuseExcess();
         }
 
-        void release(int size) {
+        void release(int size, boolean wasTimely) {
             taken -= size;
+            if (wasTimely && trouble != null) servedLately += size;
             if (linedUp > 0) moveSoon();
         }
 
@@ -163,20 +190,13 @@ final class Bulkheads {
             loop.execute(this::move);
         }
 
-        /** A request needs only one turn in each line. If it needed both at once, younger ones would always have one of them. */
         private void move() {
             moveDue = false;
             while (taken < places && !line.isEmpty()) {
                 Waiter oldest = line.getFirst();
                 remove(oldest);
-                Request request = oldest.request;
-                Bulkhead other = equals(request.first) ? request.second : request.first;
-                if (oldest.hasHadTurn || equals(other) || other.isOpen()) {
-                    request.takePlaces();
-                    request.applicant.begin(request);
-                } else {
-                    other.lineUp(new Waiter(request, oldest.bornNanos, oldest.number, oldest.arrivedNanos, true));
-                }
+                oldest.request.takePlaces();
+                oldest.request.applicant.begin(oldest.request);
             }
         }
     }
@@ -188,6 +208,7 @@ final class Bulkheads {
         private final Applicant applicant;
         private boolean isNoted;
         private boolean holds;
+        private long beganNanos;
 
         Request(Bulkhead first, Bulkhead second, int size, Applicant applicant) {
             this.first = first;
@@ -198,6 +219,7 @@ final class Bulkheads {
 
         void takePlaces() {
             holds = true;
+            beganNanos = tendedNanos;
             first.taken += size;
             if (!second.equals(first)) second.taken += size;
         }
@@ -206,14 +228,14 @@ final class Bulkheads {
         public void giveBack(boolean answered) {
             if (!holds) return;
             holds = false;
-            first.release(size);
-            if (!second.equals(first)) second.release(size);
-            if (answered) {
-                endedLately += size;
-                if (isNoted) seniority.forget(applicant.identity());
-            } else {
+            boolean wasTimely = answered && tendedNanos - beganNanos < TIMELY_NANOS;
+            first.release(size, wasTimely);
+            if (!second.equals(first)) second.release(size, wasTimely);
+            if (!answered) {
                 long now = loop.nanoTime();
                 seniority.note(applicant.identity(), now - BEGUN_NANOS, now);
+            } else if (isNoted) {
+                seniority.forget(applicant.identity());
             }
         }
     }

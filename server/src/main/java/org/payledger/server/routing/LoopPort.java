@@ -50,6 +50,11 @@ final class LoopPort implements ShardPort {
     }
 
     @Override
+    public boolean hasTroubledShard() {
+        return frames.bulkheads().hasTroubledShard();
+    }
+
+    @Override
     public int sharedFromParts() {
         return chart.layout().sweepsAlone(network.self()) ? Integer.MAX_VALUE : chart.sharedFromParts();
     }

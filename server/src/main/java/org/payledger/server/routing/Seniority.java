@@ -10,9 +10,11 @@ import java.util.SequencedMap;
  * keeps what it has, since those are the oldest. Thread-safe.
  */
 final class Seniority {
-    static final int MOST = 1 << 16;
+    private static final int MOST = 1 << 16;
     /** A request that has not come back for so long has been served elsewhere, or given up. */
-    static final long FORGOTTEN_NANOS = SECONDS.toNanos(10);
+    private static final long FORGOTTEN_NANOS = SECONDS.toNanos(60);
+    /** The same while it is full. Retries may go to other nodes for longer, but a flood that is never retried must make way. */
+    private static final long DISPLACED_NANOS = SECONDS.toNanos(10);
 
     private record Seen(long firstNanos, long lastNanos) {}
 
@@ -21,7 +23,8 @@ final class Seniority {
 
     /** Notes an attempt that began at some time, and returns when the earliest one began. */
     synchronized long note(long identity, long beganNanos, long nowNanos) {
-        while (!seen.isEmpty() && nowNanos - seen.firstEntry().getValue().lastNanos > FORGOTTEN_NANOS)
+        while (!seen.isEmpty() && nowNanos
+                - seen.firstEntry().getValue().lastNanos > (seen.size() < MOST ? FORGOTTEN_NANOS : DISPLACED_NANOS))
             seen.pollFirstEntry();
         Seen earlier = seen.remove(identity);
         long firstNanos = earlier != null && earlier.firstNanos - beganNanos < 0 ? earlier.firstNanos : beganNanos;

@@ -214,6 +214,11 @@ public class MemoryLedger {
             }
 
             @Override
+            public boolean hasTroubledShard() {
+                return !silent.isEmpty();
+            }
+
+            @Override
             public void soon(Runnable task) {
                 loop.execute(task);
             }

@@ -184,6 +184,36 @@ class GreedyCallersTest extends ServerFixture {
         idle.subList(16, 32).forEach(wire -> assertThat(write(wire)).isEqualTo(200));
     }
 
+    @Test
+    void writesThatHaveLongBeenUnderWayLeaveRoomOnlyWhileAShardIsToBlame() {
+        HttpServer server = start(new Limits(32, MEMORY, 100, LONG, LONG, LONG));
+        connect(server).send("POST /slow HTTP/1.1\r\nHost: t\r\n" + ADMIN + "\r\n\r\n");
+        await(() -> waiting.size() == 1);
+        assertThat(write(connect(server))).isEqualTo(429);
+        ledger.silence(0);
+        assertThat(write(connect(server))).isEqualTo(200);
+    }
+
+    /** Connections go to the two loops in turn, so all the idle ones are on one. */
+    @Test
+    void anIdleConnectionOfAnyEventLoopGivesWay() throws InterruptedException {
+        EventLoopGroup two = new MultiThreadIoEventLoopGroup(2, NioIoHandler.newFactory());
+        try (HttpServer server = start(new Limits(32, 2 * MEMORY, ROOM, LONG, LONG, LONG), two,
+                _ -> Permission.ADMIN)) {
+            for (int i = 0; i < 16; i++) {
+                assertThat(write(connect(server))).isEqualTo(200);
+                connect(server).send("POST /slow HTTP/1.1\r\nHost: t\r\n" + ADMIN + "\r\n\r\n");
+            }
+            await(() -> waiting.size() == 16);
+            Thread.sleep(1_100);
+            List<Wire> arriving = Stream.generate(() -> beginUpload(server)).limit(8).toList();
+            arriving.forEach(wire -> assertThat(wire.send("x").read().status()).isEqualTo(200));
+            waiting.forEach(answer -> answer.complete(text("over")));
+        } finally {
+            loops.terminationFuture().addListener(_ -> two.shutdownGracefully(0, 5, TimeUnit.SECONDS));
+        }
+    }
+
     private Wire beginUpload(HttpServer server) {
         Wire wire = connect(server)
                 .send("POST /echo HTTP/1.1\r\nHost: t\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\n");

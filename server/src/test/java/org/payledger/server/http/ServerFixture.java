@@ -34,6 +34,7 @@ abstract class ServerFixture {
     final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     final BlockingQueue<CompletableFuture<Response>> waiting = new LinkedBlockingQueue<>();
     final BlockingQueue<Request> requests = new LinkedBlockingQueue<>();
+    final MemoryLedger ledger = new MemoryLedger(1);
     final AtomicInteger filesServed = new AtomicInteger();
     private final List<Wire> wires = new ArrayList<>();
     private final List<HttpServer> servers = new ArrayList<>();
@@ -66,7 +67,7 @@ abstract class ServerFixture {
             servers.add(new HttpServer(
                     new HttpServer.Listener(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), group, null,
                             limits),
-                    routes, new MemoryLedger(1)::gateway, keys, registry));
+                    routes, ledger::gateway, keys, registry));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

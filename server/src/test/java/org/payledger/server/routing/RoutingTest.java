@@ -182,7 +182,7 @@ final class RoutingTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aWriteThatNeedsASlowShardIsRefusedBeforeItsFirstStepOrNotAtAll(boolean secondIsSlow) {
-        delays.put(0, ofMillis(1200));
+        delays.put(0, ofMillis(1500));
         offerFor(ofSeconds(8), () -> new Write(++writes, secondIsSlow ? 1 : 0, secondIsSlow ? 0 : 1, 64));
         simulation.scheduler().runFor(ofSeconds(4));
         List<Write> refused = attempts.stream().filter(write -> write.outcome.isCompletedExceptionally()).toList();
@@ -195,7 +195,7 @@ final class RoutingTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
     void retriesForSlowShardsAreServedOldestFirst(int slowShards) {
-        IntStream.range(0, slowShards).forEach(shard -> delays.put(2 * shard, ofMillis(600)));
+        IntStream.range(0, slowShards).forEach(shard -> delays.put(2 * shard, ofMillis(1500)));
         offerFor(ofSeconds(14), () -> {
             int id = ++writes;
             sendUntilServed(id, 0, slowShards == 1 || id % 2 == 0 ? 1 : 2);
@@ -203,7 +203,20 @@ final class RoutingTest {
         List<Long> served = attempts.stream().filter(write -> write.outcome.state() == Future.State.SUCCESS)
                 .map(write -> write.id).filter(id -> id > 0).toList();
         assertThat(served.size()).isBetween(3000, writes / 2);
-        assertThat(served).containsAll(LongStream.rangeClosed(1, served.size() / 2).boxed().toList());
+        assertThat(served).containsAll(LongStream.rangeClosed(1, served.size() * 3L / 4).boxed().toList());
+    }
+
+    @Test
+    void aShardThatIsLateButKeepsUpIsSoonGivenAllItsWork() {
+        delays.put(0, ofMillis(600));
+        offerFor(ofSeconds(5), () -> new Write(++writes, 1, 0, 64));
+        assertThat(ports.get(50).hasTroubledShard()).isTrue();
+        attempts.clear();
+        offerFor(ofSeconds(5), () -> new Write(++writes, 1, 0, 64));
+        assertThat(attempts).allMatch(write -> write.begun)
+                .noneMatch(write -> write.outcome.isCompletedExceptionally());
+        simulation.scheduler().runFor(ofSeconds(4));
+        assertThat(ports.get(50).hasTroubledShard()).isFalse();
     }
 
     @Test
@@ -214,11 +227,11 @@ final class RoutingTest {
             new Write(++writes, 1, 0, 64);
         });
         List<Write> payments = attempts.stream().filter(write -> write.id > 0).toList();
-        assertThat(payments.stream().filter(write -> write.outcome.isCompletedExceptionally())).hasSizeGreaterThan(500)
+        assertThat(payments.stream().filter(write -> write.outcome.isCompletedExceptionally())).hasSizeGreaterThan(5000)
                 .noneMatch(write -> write.begun).allMatch(write -> write.blame().shard() == 0)
                 .anyMatch(write -> write.blame().trouble() == Trouble.FULL);
         full.clear();
-        offerFor(ofMillis(300), () -> new Write(++writes, 1, 0, 64));
+        offerFor(ofMillis(100), () -> new Write(++writes, 1, 0, 64));
         attempts.clear();
         offerFor(ofSeconds(1), () -> new Write(++writes, 1, 0, 64));
         assertThat(attempts).noneMatch(write -> write.outcome.isCompletedExceptionally());

@@ -217,6 +217,11 @@ public final class Calls {
         return port.admit(shard, other, bytes, applicant);
     }
 
+    /** See {@link ShardPort#hasTroubledShard}. */
+    public boolean hasTroubledShard() {
+        return port.hasTroubledShard();
+    }
+
     /** Sends a command that begins a request, once its shard has room. */
     public CompletableFuture<Reply> start(int shard, Command command) {
         return whenAdmitted(shard, ShardPort.Access.START, command, new FutureReply());

@@ -38,6 +38,11 @@ public interface ShardPort {
         return Applicant.Ticket.FREE;
     }
 
+    /** Whether writes are being admitted by the room of some shard, rather than all at once. */
+    default boolean hasTroubledShard() {
+        return false;
+    }
+
     /** A frame of no calls, whose reply only shows that its shard answers. */
     static byte[] emptyFrame() {
         Encoder out = new Encoder(16);

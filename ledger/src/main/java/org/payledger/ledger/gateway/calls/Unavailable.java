@@ -25,9 +25,9 @@ public final class Unavailable extends CompletionException {
     private static final String ARCHIVED = "the request needs history that only the archive has, and ";
     private static final String SILENT = " has no leader that answers";
 
-    /** Why a shard takes little or no work. */
+    /** Why a shard takes little or no work, from the mildest to the worst. */
     public enum Trouble {
-        SILENT, SLOW, FULL
+        SLOW, FULL, SILENT
     }
 
     /** The shard that caused a failure, and how. */
