@@ -116,11 +116,25 @@ public final class HttpServer implements AutoCloseable {
     }
 
     private void handOver(SocketChannel channel) {
-        int place = placement.nextLoop();
-        loops.get(place).eventLoop().execute(() -> accept(channel, place));
+        offer(channel, placement.nextLoop(), loops.size() > 1 ? loops.size() : 0);
     }
 
-    private void accept(SocketChannel channel, int place) {
+    /** Over the limit, a connection goes round the loops until one closes a quiet one for it, or it is back at the first. */
+    private void offer(SocketChannel channel, int place, int movesLeft) {
+        Loop loop = loops.get(place);
+        loop.eventLoop().execute(() -> {
+            boolean hasRoom = !acceptor.isOverLimit() || loop.occupancy().closeQuiet(System.nanoTime());
+            if (hasRoom || movesLeft == 0) {
+                accept(channel, place, hasRoom || loop.occupancy().evictStranger());
+            } else {
+                int next = (place + 1) % loops.size();
+                placement.moved(place, next);
+                offer(channel, next, movesLeft - 1);
+            }
+        });
+    }
+
+    private void accept(SocketChannel channel, int place, boolean hasRoom) {
         Loop loop = loops.get(place);
         Socket socket = new Socket(channel, loop.eventLoop(), loop.input(), () -> {
             placement.closed(place);
@@ -131,7 +145,7 @@ public final class HttpServer implements AutoCloseable {
                 : new TlsSocket(socket, listener.tls().get().newEngine(ByteBufAllocator.DEFAULT),
                         sharedByTls.computeIfAbsent(loop, _ -> new TlsSocket.Shared(loop.eventLoop(), handshakes))),
                 loop, router, loop.occupancy());
-        if (acceptor.isOverLimit() && !loop.occupancy().closeOne(System.nanoTime())) {
+        if (!hasRoom) {
             connection.turnAway(
                     Problem.overloaded("this node has " + listener.limits().connections() + " connections open"));
         }

@@ -53,17 +53,11 @@ final class Occupancy implements Occupant.Roster {
     }
 
     /**
-     * Closes a quiet connection, or else the oldest stranger if they have more than their share. False if neither. Strangers
-     * gain no more than half the connections in this way, so a flood of them cannot close every quiet one.
+     * Closes a quiet connection, and returns whether it did. Strangers gain no more than half the connections in this way, so a
+     * flood of them cannot close every quiet one.
      */
-    boolean closeOne(long nowNanos) {
-        if (known.size() > strangers.size() && closeQuiet(nowNanos)) return true;
-        if (strangers.size() <= known.size() / STRANGERS_SHARE) return false;
-        strangers.removeFirst().evict();
-        return true;
-    }
-
-    private boolean closeQuiet(long nowNanos) {
+    boolean closeQuiet(long nowNanos) {
+        if (known.size() <= strangers.size()) return false;
         for (int looks = Math.min(MOST_LOOKS, known.size()); looks > 0; looks--) {
             Occupant next = known.removeFirst();
             if (next.quietNanos(nowNanos) > QUIET_NANOS) {
@@ -73,6 +67,13 @@ final class Occupancy implements Occupant.Roster {
             known.add(next);
         }
         return false;
+    }
+
+    /** Closes the oldest stranger if they have more than their share, and returns whether it did. */
+    boolean evictStranger() {
+        if (strangers.size() <= known.size() / STRANGERS_SHARE) return false;
+        strangers.removeFirst().evict();
+        return true;
     }
 
     /** May be stale when read from another thread. */

@@ -56,6 +56,12 @@ final class Placement {
         return best;
     }
 
+    /** Any thread may call this and {@link #closed}. */
+    void moved(int from, int to) {
+        open.decrementAndGet(from);
+        open.incrementAndGet(to);
+    }
+
     void closed(int loop) {
         open.decrementAndGet(loop);
     }
