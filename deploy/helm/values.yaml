@@ -6,7 +6,7 @@ namespace: ""
 port: 7400
 # How many pods each zone has. Drain a node before you lower its zone's number.
 zones: {}
-# Until this time, the first pods found the cluster if their volumes are empty. They then wait until the Secret NAME-founding is deleted.
+# Until this time, the first pods found the cluster if their volumes are empty and their first records have not expired. They then wait until the Secret NAME-founding is deleted.
 foundUntil: ""
 
 image: ""

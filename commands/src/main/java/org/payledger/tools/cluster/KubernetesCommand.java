@@ -2,7 +2,6 @@ package org.payledger.tools.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
-import static java.util.stream.Collectors.toMap;
 
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -70,10 +69,14 @@ final class KubernetesCommand implements Callable<Integer> {
         ClusterDirectory.createPrivately(secrets);
         Map<Integer, byte[]> firstData = firstDataIn(directory);
         Path founding = secrets.resolve("founding.json");
-        if (!firstData.isEmpty() && Files.notExists(founding)) {
-            write(founding, release, "-founding", "Opaque", firstData.entrySet().stream()
-                    .collect(toMap(each -> PodSecrets.firstDataOf(each.getKey()), Map.Entry::getValue)));
-        }
+        boolean isImport = firstData.keySet().stream()
+                .anyMatch(node -> Files.exists(directory.node(node).awaitedImport()));
+        // The pods may have used records that an earlier run took.
+        Instant until = firstData.isEmpty()
+                ? Instant.EPOCH
+                : Instant.now().plus(TIME_TO_FOUND).truncatedTo(ChronoUnit.SECONDS);
+        if (!firstData.isEmpty() && Files.notExists(founding))
+            write(founding, release, "-founding", "Opaque", foundingFiles(firstData, isImport ? Instant.MAX : until));
         write(secrets.resolve("secrets.json"), release, "", "Opaque", sharedFiles(directory, model, map));
         if (directory.canSign())
             write(secrets.resolve("tls.json"), release, "-tls", "kubernetes.io/tls", tlsFiles(directory, release));
@@ -81,17 +84,13 @@ final class KubernetesCommand implements Callable<Integer> {
         out.printf("Wrote the Secrets. Apply them with%n  kubectl apply --server-side -f %s%n", secrets);
         Path values = dir.resolve("values.json");
         if (Files.notExists(values)) {
-            // The pods may have used records that an earlier run took.
-            Instant until = firstData.isEmpty()
-                    ? Instant.EPOCH
-                    : Instant.now().plus(TIME_TO_FOUND).truncatedTo(ChronoUnit.SECONDS);
             ConfigFiles.write(values, valuesOf(release, pods, model, until));
             List<Pod> founders = firstData.keySet().stream().map(node -> podOf(map.member(node))).toList();
             if (!founders.isEmpty()) {
                 out.printf(
                         "Then start the pods before %s, with%n  helm install %s deploy/helm -n %s -f %s --set image=IMAGE%n",
                         until, release.name, release.namespace, values);
-                out.print(Files.exists(directory.node(firstData.keySet().iterator().next()).awaitedImport())
+                out.print(isImport
                         ? "Keep their first records until `payledger import finish` has succeeded. Then delete them:\n"
                         : awaitingFounders(release, founders));
                 out.printf("  kubectl delete -f %1$s && rm %1$s%n", founding);
@@ -137,6 +136,13 @@ final class KubernetesCommand implements Callable<Integer> {
                 packed.put(node, PodSecrets.pack(directory.node(node).data()));
         }
         return packed;
+    }
+
+    private static Map<String, byte[]> foundingFiles(Map<Integer, byte[]> firstData, Instant expiry) {
+        Map<String, byte[]> files = new TreeMap<>();
+        firstData.forEach((node, data) -> files.put(PodSecrets.firstDataOf(node), data));
+        files.put(PodSecrets.FOUNDING_EXPIRES, expiry.toString().getBytes(UTF_8));
+        return files;
     }
 
     private static Map<String, byte[]> sharedFiles(ClusterDirectory directory, NodeConfig model, ClusterMap map)

@@ -44,7 +44,14 @@ final class PodOptions {
      *
      * @param keepNumber the pods that are to take the number which the map has at their address, though their volume is empty
      */
-    record Terms(Instant foundUntil, List<String> keepNumber) {}
+    record Terms(Instant foundUntil, List<String> keepNumber) {
+        /** Whether a node may take its first records from the mounted Secrets. The chart's time can be moved, and theirs cannot. */
+        boolean letFound(int node, Path secrets, Instant now) throws IOException {
+            Path expiry = secrets.resolve(PodSecrets.FOUNDING_EXPIRES);
+            return Files.exists(secrets.resolve(PodSecrets.firstDataOf(node))) && now.isBefore(foundUntil)
+                    && Files.exists(expiry) && now.isBefore(Instant.parse(Disk.readText(expiry)));
+        }
+    }
 
     @Option(names = "--pod", required = true, paramLabel = Site.SYNTAX, description = "Run as a pod of the Helm chart, at this address. It founds or joins the cluster if D is empty.")
     private String address;
@@ -101,13 +108,11 @@ final class PodOptions {
         ClusterMap map = Maps.read(secrets.resolve(PodSecrets.MAP));
         Member listed = map.present().stream().filter(member -> member.http().equals(site.http()))
                 .reduce((_, later) -> later).orElse(null);
-        Path firstData = listed == null ? null : secrets.resolve(PodSecrets.firstDataOf(listed.id()));
         if (listed != null && terms.keepNumber.contains(site.http().host().replaceFirst("\\..*", ""))) {
             write(directory, listed.id(), map, null);
             say.accept("Starts as node " + listed.id() + ", with an empty disk.");
-        } else if (listed != null && firstData != null && Files.exists(firstData)
-                && Instant.now().isBefore(terms.foundUntil)) {
-            write(directory, listed.id(), map, firstData);
+        } else if (listed != null && terms.letFound(listed.id(), secrets, Instant.now())) {
+            write(directory, listed.id(), map, secrets.resolve(PodSecrets.firstDataOf(listed.id())));
             say.accept("Founds the cluster as node " + listed.id() + ".");
         } else {
             Welcome welcome = join(directory, site, say);

@@ -17,6 +17,8 @@ final class PodSecrets {
     static final String SHARED = "secrets.json";
     static final String ACCESS = "cluster.json";
     static final String MAP = "map.json";
+    /** The time after which the first records beside it found nothing. */
+    static final String FOUNDING_EXPIRES = "founding-expires";
     /** These are the names that Kubernetes and cert-manager use. */
     static final NodeConfig.TlsFiles TLS = new NodeConfig.TlsFiles("ca.crt", "tls.crt", "tls.key");
 

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -19,6 +21,7 @@ import org.payledger.server.config.ConfigFiles;
 import org.payledger.server.config.NodeDirectory;
 import org.payledger.server.config.Tuning;
 import org.payledger.storage.files.Disk;
+import org.payledger.testkit.KnownIssue;
 import org.payledger.tools.cluster.TestCluster.Run;
 
 /** What {@code cluster kubernetes} writes, and what a first pod makes of it. Nothing is called. */
@@ -107,6 +110,33 @@ class PodFilesTest {
         assertThat(prepared.get().out()).contains("once the Secret n-founding has been deleted");
     }
 
+    /** The Secret has been applied again from a saved file, and the chart's time has been moved. */
+    @Test
+    void firstRecordsFoundNothingAfterTheirOwnHour() throws IOException {
+        mountSecrets();
+        Instant late = Instant.now().plusSeconds(3601);
+        assertThat(foundsAt(late.minusSeconds(600))).isTrue();
+        assertThat(foundsAt(late)).isFalse();
+    }
+
+    @Test
+    void norDoThoseOfAnEarlierReleaseWhichHaveNone() throws IOException {
+        mountSecrets();
+        Files.deleteIfExists(dir.resolve("mounted/founding-expires"));
+        assertThat(foundsAt(Instant.now())).isFalse();
+    }
+
+    /** The second pod has just what the first had. */
+    @Test
+    @KnownIssue(symptom = "a second founding")
+    void norDoTheyFoundTwiceWithinThatHour() throws IOException {
+        mountSecrets();
+        assertThat(prepare().out()).contains("Founds the cluster");
+        Disk.deleteTree(dir.resolve("volume"));
+        mountExported();
+        assertThat(foundsAt(Instant.now())).as("a second founding").isFalse();
+    }
+
     /** The archive shows whether its shards have run, so its records can found nothing twice. */
     @Test
     void anImportKeepsItsFirstRecordsForAPodThatLosesItsVolume() throws IOException {
@@ -121,6 +151,7 @@ class PodFilesTest {
             assertThat(prepare().out()).doesNotContain("has been deleted");
             assertThat(new NodeDirectory(dir.resolve("volume")).awaitedImport()).exists();
         }
+        assertThat(foundsAt(Instant.now().plus(Duration.ofDays(30)))).isTrue();
     }
 
     @Test
@@ -147,6 +178,11 @@ class PodFilesTest {
         Files.writeString(mounted.resolve("settings.json"), "{}");
         Files.writeString(mounted.resolve("pods.json"),
                 "{\"found_until\": \"" + Instant.now().plusSeconds(3600) + "\", \"keep_number\": []}");
+    }
+
+    /** Whether a pod on an empty volume would take its first records, though the chart sets no limit. */
+    private boolean foundsAt(Instant time) throws IOException {
+        return new PodOptions.Terms(Instant.MAX, List.of()).letFound(1, dir.resolve("mounted"), time);
     }
 
     private Run prepare() {
