@@ -129,6 +129,15 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
         return node.state() == State.DEAD && !involves(node.id());
     }
 
+    /** Whether a node is joining, or has left or is about to with no shard. Only such a one may never have read the register. */
+    boolean mayNeverHaveStarted(int node) {
+        return switch (member(node).state()) {
+            case JOINING, REMOVED -> true;
+            case DRAINING -> !involves(node);
+            case ACTIVE, DEAD -> false;
+        };
+    }
+
     /** Whether a node holds some shard, or is going to. */
     boolean involves(int node) {
         return placements.stream().anyMatch(shard -> shard.goal().contains(node) || shard.holders().contains(node));

@@ -46,7 +46,7 @@ final class Elders {
             }
             call(elder.id());
             // One that has yet to start may pass nothing on.
-            if (elder.state() == Member.State.JOINING) continue;
+            if (map.mayNeverHaveStarted(elder.id())) continue;
             if (++reach == limit || running.contains(elder.id())) return;
         }
     }

@@ -29,12 +29,16 @@ public final class Maps {
     static final int NO_VERSION = 0;
 
     private static final Logger LOG = LoggerFactory.getLogger(Maps.class);
-    private static final String ADDED_ELSEWHERE = "the cluster at the addresses in its map has never added it. It was"
-            + " added to a copy of that cluster's directories, and such a copy must not run. Make one with"
+    private static final String ADDED_ELSEWHERE = "the cluster at the addresses in its map has never added it. It"
+            + " belongs to a copy of that cluster's directories, and such a copy must not run. Make one with"
             + " `payledger restore --copy`";
+    private static final String NEVER_CONFIRMED = "Shard 0 has been forced and does not list this node, which therefore"
+            + " waits. Its addition was lost, or was made to a copy of the cluster's directories. To add it to this"
+            + " cluster, stop it, move its directory aside, and add it again";
     private static final int MAGIC = 0x504c_4d50;
     private static final SealedFile FILE = new SealedFile(MAGIC, ClusterMap.FIRST_FORMAT, ClusterMap.FORMAT);
 
+    private final ClusterMap first;
     private final AtomicReference<ClusterMap> current;
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private final CompletableFuture<String> unsupported = new CompletableFuture<>();
@@ -42,7 +46,7 @@ public final class Maps {
     private final AtomicLong registeredVersion = new AtomicLong();
     private volatile @Nullable Member self;
     /** That of the map with which this process began, and which lists this node. */
-    private volatile long startingEra;
+    private volatile long startingVersion;
     private volatile LongSupplier forceRequest = () -> Era.FIRST;
     /** The force requests after which the register was last read, and after which the map was last recovered. */
     private volatile long readAfter;
@@ -50,8 +54,10 @@ public final class Maps {
     private volatile long recoveredVersion;
     private volatile boolean forgotten;
     private volatile boolean whole;
+    private volatile boolean rerouted;
 
     public Maps(ClusterMap first) {
+        this.first = first;
         current = new AtomicReference<>(first);
         clusterVersion = new AtomicInteger(first.clusterVersion());
     }
@@ -217,7 +223,7 @@ public final class Maps {
     /** Takes what the register holds, which is null until the first change, and returns the map to go by. */
     ClusterMap registered(@Nullable ClusterMap map) {
         Member own = self;
-        if (own != null && !isRegisterOverruled() && (map == null ? isNewcomer(own.id()) : disowns(map, own))) {
+        if (own != null && !isRegisterOverruled() && isForeign(map, own)) {
             unsupported.complete(ADDED_ELSEWHERE);
             throw new Unavailable(ADDED_ELSEWHERE, false);
         }
@@ -228,7 +234,10 @@ public final class Maps {
             registeredVersion.accumulateAndGet(map.version(), Math::max);
         }
         readAfter = forceRequest.getAsLong();
-        if (!isRegisterOverruled()) whole = true;
+        if (!isRegisterOverruled()) {
+            whole = true;
+            rerouted = false;
+        }
         return current();
     }
 
@@ -242,26 +251,42 @@ public final class Maps {
 
     /** Says which node this is. It takes no map in which that node is missing or is another. */
     public void belongTo(int node) {
-        startingEra = current().era();
+        startingVersion = current().version();
         self = current().member(node);
     }
 
     /**
-     * Whether this node has been added, and has yet to find itself in the register. Until then the nodes at its map's addresses may
-     * be others than those that added it, so it gives them neither its map nor its callers' requests.
+     * Whether this node has been added or {@linkplain #reroute rerouted}, and has yet to find itself in the register. Until then the
+     * nodes that it dials may be others than those that wrote its map, so it gives them neither that nor its callers' requests.
      */
     public boolean isNewcomer(int node) {
-        return !whole && current().member(node).state() == Member.State.JOINING;
+        return rerouted || (!whole && current().mayNeverHaveStarted(node));
+    }
+
+    /** Says that this node no longer dials its peers where it did when it saved its map. */
+    public void reroute() {
+        rerouted = true;
+    }
+
+    /** Whether a register cannot be that of the cluster which gave this node its map. It is null until the first change. */
+    private boolean isForeign(@Nullable ClusterMap register, Member own) {
+        if (!isNewcomer(own.id())) return register != null && disowns(register, own);
+        if (register == null)
+            return startingVersion > first.version() || first.member(own.id()).state() == Member.State.JOINING;
+        return disowns(register, own)
+                || (register.era() == Era.of(startingVersion) && register.version() < startingVersion)
+                || (own.id() < register.members().size() && !register.member(own.id()).peer().equals(own.peer())
+                        && register.era() <= Era.of(startingVersion));
     }
 
     /** Whether a map that is no older than this node's addition lacks it, and no forced quorum can have lost that. */
     private boolean disowns(ClusterMap map, Member own) {
-        return own.id() >= map.members().size() && map.era() <= startingEra;
+        return own.id() >= map.members().size() && map.era() <= Era.of(startingVersion);
     }
 
     /** Whether a node may bring its map to peers that have not asked for it. A forgotten one is taken back by that map. */
     boolean mayOffer(int node) {
-        return !unsupported.isDone() && (forgotten || !isNewcomer(node));
+        return !unsupported.isDone() && !isNewcomer(node);
     }
 
     /** Whether a forced quorum has lost this node's addition, and it has yet to be taken back. */
@@ -294,6 +319,7 @@ public final class Maps {
                     .complete("a forced quorum has lost this node's addition, and its number or its address has since"
                             + " been given to another. Move its directory aside, and add it again");
         } else {
+            if (!listed && !forgotten && isNewcomer(own.id())) LOG.error(NEVER_CONFIRMED);
             forgotten = !listed;
             return listed;
         }

@@ -73,7 +73,9 @@ public final class NodeReconciler {
         following = new Chore(loop, "follow the cluster map", PERIOD, this::follow);
         saving = new Chore(loop, "save the cluster map", PERIOD, this::save);
         recalling = new Chore(loop, "read the cluster map", PERIOD,
-                () -> node.maps().isWhole() ? DONE : node.register().read().exceptionally(_ -> null));
+                () -> node.maps().isWhole() && !node.maps().isNewcomer(node.self())
+                        ? DONE
+                        : node.register().read().exceptionally(_ -> null));
         node.gossip().whenHindered(() -> tended.values().forEach(shard -> shard.reconciler().giveWay()));
     }
 

@@ -117,6 +117,9 @@ public final class Server implements AutoCloseable {
         Maps maps = Maps.load(directory);
         Disk.createDirectories(directory.data());
         directory.requireOneFileSystem();
+        var overrides = new PeerOverrides(directory.lastOverrides(),
+                requireNonNullElse(config.peerOverrides(), Map.of()));
+        if (overrides.haveDroppedAny()) maps.reroute();
         NativeLibraries.load(directory.data());
         FirstStates.fetch(directory, config.node(), maps.current());
         directory.adoptEarlierFreshnessMarker(config);
@@ -131,7 +134,7 @@ public final class Server implements AutoCloseable {
         Loop first = loops.loops().first();
         var sockets = new NettySockets(maps.current().cluster(), config.node(), config.peerSecret().getBytes(UTF_8),
                 null,
-                new PeerDirectory(() -> maps.current().members(), requireNonNullElse(config.peerOverrides(), Map.of())),
+                new PeerDirectory(() -> maps.current().members(), overrides.addresses()),
                 loops);
         credentials.giveTo(sockets);
         Node.Environment environment = connect(maps, sockets);
@@ -170,6 +173,7 @@ public final class Server implements AutoCloseable {
         awaitAdmission(maps);
         awaitCatchingUp(isNew ? NEW_DISK_FIND_LEADER_MILLIS : FIND_LEADER_MILLIS);
         if (unsupported().isDone()) throw new IOException(unsupported().join());
+        overrides.save();
         // A lone node is for development, where a quick start matters more.
         warmUp.run(Neighbourhood.worthWarmingUp(isNew && maps.current().members().size() > 1,
                 () -> Neighbourhood.survey(Neighbourhood.of(config.node(), maps.current()), census)));
@@ -293,7 +297,7 @@ public final class Server implements AutoCloseable {
     }
 
     private void awaitAdmission(Maps maps) {
-        if (maps.isNewcomer(config.node())) LOG.info("This node waits for shard 0 to confirm its addition");
+        if (maps.isNewcomer(config.node())) LOG.info("This node waits for shard 0 to confirm that it belongs");
         while (maps.isNewcomer(config.node()) && !unsupported().isDone())
             LockSupport.parkNanos(MILLISECONDS.toNanos(20));
     }

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.net.Address;
 
 /** What a node makes of a shard 0 that lacks it, and a replica of a map that lacks its voters. */
 class BelongingTest {
@@ -16,7 +19,7 @@ class BelongingTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            # the register   | stops | takes callers | offers its map | is taken back
+            # the register   | stops | takes callers | offers its map | could be taken back
             unread           | false | false | false | false
             unset            | true  | false | false | false
             earlier          | true  | false | false | false
@@ -24,14 +27,16 @@ class BelongingTest {
             later            | true  | false | false | false
             lists it         | false | true  | true  | false
             forced, lists it | false | true  | true  | false
-            forced           | false | false | true  | true
+            lists another    | true  | false | false | false
+            forced           | false | false | false | true
             """)
-    void aNewNodeGoesOnOnlyIfShard0ListsItOrAForcedQuorumExplainsWhyNot(String register, boolean stops,
+    void aNewNodeGoesOnOnlyIfShard0ListsIt(String register, boolean stops,
             boolean takesCallers, boolean offers, boolean isTakenBack) {
         ClusterMap held = switch (register) {
             case "as late" -> FIRST.published();
             case "later" -> FIRST.published().published();
             case "lists it" -> ADDED;
+            case "lists another" -> FIRST.adding("https://other:1", new Address("other", 2), "zone-0", null);
             case "forced, lists it" -> ADDED.beginning(FORCED);
             case "forced" -> FIRST.beginning(FORCED);
             default -> FIRST;
@@ -44,6 +49,39 @@ class BelongingTest {
         }
         assertThat(List.of(maps.unsupported().isDone(), !maps.isNewcomer(3), maps.mayOffer(3),
                 held.hasLostAdditionOf(3, ADDED))).containsExactly(stops, takesCallers, offers, isTakenBack);
+    }
+
+    @Test
+    void oneThatShard0HasListedAsksToBeTakenBackAfterAForcedQuorum() {
+        var maps = new Maps(ADDED);
+        maps.belongTo(3);
+        maps.registered(ADDED);
+        maps.offer(FIRST.beginning(FORCED));
+        assertThat(maps.isForgotten()).isTrue();
+        assertThat(maps.mayOffer(3)).isTrue();
+    }
+
+    /** It has lost its overrides, and the register is the original's, or its own cluster's. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNodeThatDialsElsewhereOffersItsMapOnlyOnceTheRegisterIsAsLate(boolean isItsOwn) {
+        var maps = new Maps(FIRST);
+        maps.offer(ADDED);
+        maps.belongTo(0);
+        maps.reroute();
+        assertThat(maps.mayOffer(0)).isFalse();
+        assertThat(catchThrowable(() -> maps.registered(isItsOwn ? ADDED : null)) == null).isEqualTo(isItsOwn);
+        assertThat(maps.mayOffer(0)).isEqualTo(isItsOwn);
+    }
+
+    /** The nodes of a copy can still reach it, though it dials the original. */
+    @Test
+    void aNewNodeOffersNoMapThatHasRemovedIt() {
+        var maps = new Maps(ADDED);
+        maps.belongTo(3);
+        maps.offer(ADDED.draining(3).published());
+        assertThat(maps.current().member(3).state()).isEqualTo(Member.State.REMOVED);
+        assertThat(maps.mayOffer(3)).isFalse();
     }
 
     /** The shard has moved from the nodes 0, 1 and 2 to 3, 4 and 5, and node 0 asks. */

@@ -89,6 +89,11 @@ public record NodeDirectory(Path root) {
         return data().resolve("map-in-doubt");
     }
 
+    /** The node's {@code peer_overrides} as they were when it last served. */
+    public Path lastOverrides() {
+        return data().resolve("peer-overrides");
+    }
+
     /** What the shards' stopwatches read, by the monotonic clock of this boot. */
     public Path stopwatches() {
         return data().resolve("stopwatches");

@@ -22,7 +22,6 @@ import org.payledger.server.cluster.Member.State;
 import org.payledger.server.cluster.api.ClusterStatus;
 import org.payledger.server.cluster.api.StopCheck;
 import org.payledger.server.host.log.ClusterVersions;
-import org.payledger.testkit.KnownIssue;
 import org.payledger.tools.chaos.history.Operation.OpenAccount;
 
 /** Machines come with tokens and go without a word, and the cluster mends itself. */
@@ -127,7 +126,6 @@ final class JoiningTest {
 
     /** It looks like a node whose addition the forced quorum has lost. */
     @Test
-    @KnownIssue(symptom = "the original's nodes.*Expected size: 3 but was: 4")
     void aNodeThatWasAddedToACopyIsNotTakenInByAnOriginalThatHasSinceBeenForced() {
         try (var script = new Script(1)) {
             ClusterMap copy = script.cluster.adding(script.cluster.map(), 3, null);
