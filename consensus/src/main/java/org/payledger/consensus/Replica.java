@@ -34,6 +34,11 @@ public interface Replica<A> {
     /** Runs a task between entries on whatever state this replica has. It is refused unless the replica is caught up. */
     void readLocal(Runnable task, Runnable refused);
 
+    /** The same on a replica that is not caught up, too. It is for checking the state, and never for answering from it. */
+    default void inspect(Runnable task, Runnable refused) {
+        readLocal(task, refused);
+    }
+
     /** On the loop: the index of the last entry in its log, or 0 while it does not run. */
     long lastIndex();
 

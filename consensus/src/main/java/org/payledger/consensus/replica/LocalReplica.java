@@ -136,6 +136,15 @@ final class LocalReplica<A> implements Replica<A> {
     }
 
     @Override
+    public void inspect(Runnable task, Runnable refused) {
+        loop.enter(() -> {
+            if (run == null) refused.run();
+            else
+                run.inspect(task, refused);
+        });
+    }
+
+    @Override
     public long lastIndex() {
         return run == null ? 0 : run.raft.log().last().index();
     }

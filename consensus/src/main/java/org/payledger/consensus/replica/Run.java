@@ -182,7 +182,13 @@ final class Run<A> {
     }
 
     void readLocal(Runnable task, Runnable refused) {
-        if (!caughtUp) {
+        if (caughtUp) inspect(task, refused);
+        else
+            refused.run();
+    }
+
+    void inspect(Runnable task, Runnable refused) {
+        if (jobs.hasEnded() || applier.isStalled()) {
             refused.run();
             return;
         }

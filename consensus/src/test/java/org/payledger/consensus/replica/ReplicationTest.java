@@ -44,6 +44,21 @@ class ReplicationTest {
     }
 
     @Test
+    void aReplicaWithNoLeaderCanBeInspectedButNotRead() {
+        Group group = Group.started(3);
+        group.kill(1, 2);
+        group.runFor(2_000);
+        var read = new CompletableFuture<Boolean>();
+        var inspected = new CompletableFuture<Boolean>();
+        group.node(0).loop().execute(() -> {
+            group.replica(0).readLocal(() -> read.complete(true), () -> read.complete(false));
+            group.replica(0).inspect(() -> inspected.complete(true), () -> inspected.complete(false));
+        });
+        assertThat(group.await(read)).isFalse();
+        assertThat(group.await(inspected)).isTrue();
+    }
+
+    @Test
     void aFollowerIsShownTheNextFewEntriesOnceEachBeforeItAppliesThem() {
         Group group = Group.started(3);
         group.awaitAgreement();

@@ -18,14 +18,17 @@ public final class Fitness {
     private final ReplyVerifier polls;
     private final MergeWatch merges;
     private final SoundTime soundTime;
+    private final int self;
     private final Loop loop;
     private final Proof proof;
     private volatile boolean suspect;
     private volatile boolean isShunned;
     private volatile boolean isStopped;
 
-    Fitness(Replica<?> replica, CrossCheck crossCheck, ReplyVerifier polls, MergeWatch merges, SoundTime soundTime,
+    Fitness(int self, Replica<?> replica, CrossCheck crossCheck, ReplyVerifier polls, MergeWatch merges,
+            SoundTime soundTime,
             Loop loop, Proof proof) {
+        this.self = self;
         this.loop = loop;
         this.proof = proof;
         this.replica = replica;
@@ -101,6 +104,10 @@ public final class Fitness {
             return "it refuses all requests, since some of its rows contradict its journal, and writes that no other replica"
                     + " confirmed may have used them. Start a replica that is down, and force a quorum on it if it cannot catch up."
                     + " If there is none, restore the cluster";
+        if (!proof.wrongRows().isEmpty() && replica.status().leader() == self
+                && replica.status().phase() != Phase.LEADING)
+            return "it has been elected, but may not be copied, since some of its rows contradict its journal. Start a replica"
+                    + " that is down. If the shard still does not serve, force a quorum or restore the cluster";
         if (!proof.wrongRows().isEmpty())
             return "it refuses requests that need some of its rows, since those contradict its journal. Run payledger verify";
         if (proof.isAwaited() && replica.status().phase() == Phase.LEADING)

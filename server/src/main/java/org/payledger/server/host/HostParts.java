@@ -65,7 +65,7 @@ final class HostParts {
         rehearsals = new Rehearsals(state, replica, proof::wrongRows, unvouched);
         reads = new Reads(number, loop, state, replica, polls, rehearsals, newCadence());
         merges = new MergeWatch(replica);
-        fitness = new Fitness(replica, crossCheck, polls, merges, soundTime, loop, proof);
+        fitness = new Fitness(peers.self(), replica, crossCheck, polls, merges, soundTime, loop, proof);
     }
 
     boolean leads() {
@@ -77,14 +77,17 @@ final class HostParts {
     }
 
     /**
-     * A copy may overwrite the only sound replica, so none is made of writes that may have used a wrong row. A leader with such
-     * writes and no proof may only have yet to find the row. Unless it serves it cannot look, and the shard may need the copy to go on.
+     * A copy may overwrite the only sound replica, so none is made of writes that may have used a wrong row. A replica with no
+     * proof may only have yet to find the row, so it looks first. Unless it leads, such a write may also be waiting in its log.
      */
     boolean mayBeCopied() {
         if (replica.status().members().size() == 1) return true;
         if (rehearsals.comeTooLate() || state.finding.exists() || (crossCheck.inDispute() && hasFinding()))
             return false;
-        return !leads() || !unvouched.exist() || state.isProved() || proof.hasSecondSource() || proof.hurry();
+        if (state.isProved() || proof.hasSecondSource()) return true;
+        if (leads()) return !unvouched.exist() || proof.hurry();
+        // One with a damaged file may be unable to look.
+        return replica.isDamaged() || (proof.hurry() && proof.wrongRows().isEmpty());
     }
 
     private boolean hasFinding() {

@@ -112,7 +112,7 @@ final class UntriedRowsTest extends DivergenceScript {
         followers.forEach(id -> cluster.machine(id).kill());
         cluster.lostWrites = true;
         assertThat(answersOf(List.of(applied))).noneMatch(Outcome.Applied.class::isInstance);
-        restartFromCheckpoints(List.of(leader));
+        restartFromCheckpoints(List.of(leader), 10);
         cluster.requestForce(leader, 0, followers);
         cluster.demand("the forcing", () -> host(leader).replica().status().forcedQuorums() > 0);
         cluster.scheduler.runFor(Duration.ofSeconds(5));
@@ -244,7 +244,67 @@ final class UntriedRowsTest extends DivergenceScript {
         cluster.start(sound);
         cluster.scheduler.runFor(Duration.ofMinutes(1));
         assertThat(host(sound).replica().origin().isCopy()).as("the sound replica has become a copy").isFalse();
+        if (startingWithIt == 0)
+            assertThat(host(cluster.leadersOf(0).getFirst()).fitness().problem()).contains("force a quorum");
         assertForcingItMendsTheShard(sound, () -> {});
+    }
+
+    /** The copy has checked nothing, and cannot serve until the sound replica has its log. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norByACopyThatHasNeverLedAndWhichItAloneElects(boolean restartsMeanwhile) {
+        int sound = followers.getLast();
+        int copy = leaveACopyFarAheadOfTheThird(true);
+        if (restartsMeanwhile) {
+            cluster.demand("the election",
+                    () -> cluster.status(sound, 0).filter(own -> own.leader() == copy).isPresent());
+            cluster.scheduler.runFor(Duration.ofMillis(100));
+            cluster.machine(copy).kill();
+            cluster.start(copy);
+        }
+        cluster.scheduler.runFor(Duration.ofMinutes(1));
+        assertThat(host(sound).replica().origin().isCopy()).as("the sound replica has become a copy").isFalse();
+        assertThat(host(copy).fitness().problem()).contains("force a quorum");
+        assertForcingItMendsTheShard(sound, () -> {});
+    }
+
+    @Test
+    void aSoundCopyThatHasNeverLedIsCopiedOnceItHasCheckedItsRows() {
+        int third = followers.getLast();
+        leaveACopyFarAheadOfTheThird(false);
+        cluster.scheduler.runFor(Duration.ofMinutes(1));
+        assertThat(host(third).replica().origin().isCopy()).isTrue();
+        var bob = start(third, gateway -> gateway.account("bob"));
+        assertThat(answersOf(List.of(bob)).getFirst().orElseThrow().available().longValueExact()).isZero();
+    }
+
+    /**
+     * A leader dies just as a follower of its origin, which has no proof, has applied a write. Returns that follower. The third replica has
+     * been cut off until then, and needs log that the follower has dropped.
+     */
+    private int leaveACopyFarAheadOfTheThird(boolean hasWrongRow) {
+        byte[] key = RowKeys.account("bob");
+        var unspent = host(leader).locally((_, store) -> requireNonNull(store.get(Table.ACCOUNTS, key)));
+        assertThat(call(bobPays("all", 500))).isInstanceOf(Outcome.Applied.class);
+        copyFromTheLeader(followers.getFirst());
+        cluster.isolate(followers.getLast());
+        List<Integer> twins = List.of(leader, followers.getFirst());
+        for (int round = 0; round < 3; round++) {
+            call(bobPays("refused-" + round, 1));
+            twins.forEach(node -> cluster.demand("a checkpoint", host(node).replica().checkpoint()::isDone));
+            cluster.scheduler.runFor(Duration.ofMillis(200));
+            restartFromCheckpoints(twins, 2);
+        }
+        int last = cluster.leadersOf(0).getFirst();
+        int copy = twins.get(1 - twins.indexOf(last));
+        alter(copy, store -> store.put(Table.ACCOUNTS, key,
+                hasWrongRow ? unspent.join() : requireNonNull(store.get(Table.ACCOUNTS, key))));
+        start(last, bobPays("again", 400));
+        stepUntil(() -> host(copy).vouchedBeforeMicros() != Long.MAX_VALUE);
+        cluster.machine(last).kill();
+        restartFromCheckpoints(List.of(copy), 1);
+        cluster.simulation.network().heal();
+        return copy;
     }
 
     @ParameterizedTest
@@ -295,16 +355,16 @@ final class UntriedRowsTest extends DivergenceScript {
         cluster.machine(followers.getLast()).kill();
         assertUnanswered(bobPays("again", 400));
         for (int round = 0; round < 3; round++)
-            restartFromCheckpoints(List.of(leader, followers.getFirst()));
+            restartFromCheckpoints(List.of(leader, followers.getFirst()), 10);
         assertThat(host(cluster.leadersOf(0).getFirst()).fitness().problem()).contains("refuses all requests");
         return followers.getLast();
     }
 
-    private void restartFromCheckpoints(List<Integer> nodes) {
+    private void restartFromCheckpoints(List<Integer> nodes, int secondsToRun) {
         nodes.forEach(node -> cluster.demand("a checkpoint", host(node).replica().checkpoint()::isDone));
         nodes.forEach(node -> cluster.machine(node).kill());
         nodes.forEach(cluster::start);
-        cluster.scheduler.runFor(Duration.ofSeconds(10));
+        cluster.scheduler.runFor(Duration.ofSeconds(secondsToRun));
     }
 
     private void stepUntil(BooleanSupplier condition) {

@@ -23,6 +23,9 @@ final class FullCheck {
 
         /** Whether another replica has confirmed the latest answer. */
         boolean isConfirmed();
+
+        /** Runs one of the two tasks: the first between entries, or the second if the check must wait. */
+        void read(Runnable task, Runnable refused);
     }
 
     static final long FIRST_PAUSE_NANOS = MILLISECONDS.toNanos(250);
@@ -90,7 +93,7 @@ final class FullCheck {
     }
 
     void step() {
-        if (!whole.isDone()) replica.readLocal(this::read, () -> loop.schedule(FIRST_PAUSE_NANOS, this::step));
+        if (!whole.isDone()) owner.read(this::read, () -> loop.schedule(FIRST_PAUSE_NANOS, this::step));
     }
 
     private void read() {

@@ -66,6 +66,7 @@ public final class Proof implements ReplyVerifier.Fallback, FullCheck.Owner {
     private @Nullable Integrity seen;
     private boolean wasProved;
     private boolean wasEverConfirmed;
+    private boolean isHurried;
     private @Nullable EarlyCheck early;
 
     /** @param isContested whether the audit has a finding, or another replica has lately had other digests or answers */
@@ -119,6 +120,7 @@ public final class Proof implements ReplyVerifier.Fallback, FullCheck.Owner {
         wrongRows = new WrongRows();
         enter(Company.CONFIRMS);
         wasEverConfirmed = false;
+        isHurried = false;
         latest = null;
         if (fullCheck != null) fullCheck.cancel();
         fullCheck = null;
@@ -201,8 +203,9 @@ public final class Proof implements ReplyVerifier.Fallback, FullCheck.Owner {
         return wait != null && (wait.over.isDone() || wait.hasFailed);
     }
 
-    /** Has the rows checked with no rests, and says whether that has ended. */
+    /** Has the rows checked with no rests, even while the replica is not caught up, and says whether that has ended. */
     public boolean hurry() {
+        isHurried = true;
         boolean hasEnded = prepare();
         if (fullCheck != null && !hasEnded) fullCheck.isHurried = true;
         return hasEnded;
@@ -218,6 +221,13 @@ public final class Proof implements ReplyVerifier.Fallback, FullCheck.Owner {
                 if (whole && wrongRows.isEmpty()) task.run();
             });
         });
+    }
+
+    @Override
+    public void read(Runnable task, Runnable refused) {
+        if (isHurried) replica.inspect(task, refused);
+        else
+            replica.readLocal(task, refused);
     }
 
     @Override
@@ -317,7 +327,7 @@ public final class Proof implements ReplyVerifier.Fallback, FullCheck.Owner {
         void step() {
             if (!equals(latest)) checked.complete(false);
             else
-                replica.readLocal(this::checkMemory, () -> loop.schedule(FullCheck.FIRST_PAUSE_NANOS, this::step));
+                read(this::checkMemory, () -> loop.schedule(FullCheck.FIRST_PAUSE_NANOS, this::step));
         }
 
         private void checkMemory() {
@@ -327,7 +337,7 @@ public final class Proof implements ReplyVerifier.Fallback, FullCheck.Owner {
             (begun != null ? begun : state.checkMemory(isAwaited() ? Loop.Workers.URGENT : Loop.Workers.BACKGROUND))
                     .whenComplete((ended, failure) -> {
                         if (failure != null) integrity.doubt();
-                        if (failure != null || ended) replica.readLocal(() -> decide(integrity), this::step);
+                        if (failure != null || ended) read(() -> decide(integrity), this::step);
                         else
                             loop.schedule(FullCheck.FIRST_PAUSE_NANOS, this::step);
                     });
