@@ -14,7 +14,5 @@
 
 **Cost.** A manifest holds up to 2.6 MB for a member that went away just before a restart.
 
-**What is left.** Such a fork still passes if it lies over 262,144 entries after a checkpoint, or if its replica was over 8,192 entries behind when the snapshot was taken.
-`TrailTest.aForkIsNoticedByAMemberThatWasFarBehind` is expected to fail. We tried keeping every hash of an absent member, up to the manifest's limit. That test then passed, and a fork after 300,000 entries still did not show.
-Each trail took 8.4 MB of heap, for each shard that a dead node holds, where a node plans on 4 MB for a whole replica. An ordinary death could then have exhausted its peers' heaps, so it was undone.
-Two scripts with whole replicas did not show the bug: the replica halted in both, probably since the restart that stands in for a snapshot lengthens the trail or changes the term.
+**What it left.** Such a fork still passed if its replica was over 8,192 entries behind when the snapshot was taken. [Landmarks](../landmarks.md) end that from cluster version 9
+(`LaggingWitnessTest`). A fork still passes if every other replica has restarted, and it lies over 262,144 entries after their checkpoints.

@@ -144,7 +144,7 @@ public record Checkpoints(Path directory) {
             files.add(same && old != null ? old : StoredFile.of(draft, name));
         }
         var manifest = new Manifest(described.last(), described.members(), files, described.termStarts(),
-                described.trails());
+                described.trails(), described.landmarks());
         commit(Objects.requireNonNull(draft.getParent()), manifest);
         return manifest;
     }

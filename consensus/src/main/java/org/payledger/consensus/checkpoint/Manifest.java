@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Codec;
 import org.payledger.codec.Decoder;
 import org.payledger.codec.Since;
+import org.payledger.consensus.core.Lag;
 import org.payledger.consensus.core.Membership;
 import org.payledger.consensus.core.Position;
 import org.payledger.consensus.core.RaftLog;
@@ -20,7 +21,8 @@ import org.payledger.consensus.core.RaftLog;
  * @param trails those of the other members
  */
 public record Manifest(Position last, Membership members, List<StoredFile> files, List<Position> termStarts,
-        @Since(Manifest.VERSION_OF_TRAILS) @Nullable List<Trail> trails) {
+        @Since(Manifest.VERSION_OF_TRAILS) @Nullable List<Trail> trails,
+        @Since(Lag.VERSION_OF_LANDMARKS) @Nullable Landmarks landmarks) {
     public static final int VERSION_OF_TRAILS = 7;
     /** Stands for the empty state before the first entry. */
     public static final Manifest NONE = of(Position.START, Membership.NONE);
@@ -34,12 +36,12 @@ public record Manifest(Position last, Membership members, List<StoredFile> files
 
     /** Describes a checkpoint that has no files yet, and no known history. */
     public static Manifest of(Position last, Membership members) {
-        return new Manifest(last, members, List.of(), List.of(), null);
+        return new Manifest(last, members, List.of(), List.of(), null, null);
     }
 
     /** The same for a state that was rebuilt from a copy of the log, whose last entry is the first that is known of its term. */
     public static Manifest ofCopy(Position last, Membership members) {
-        return new Manifest(last, members, List.of(), last.index() == 0 ? List.of() : List.of(last), null);
+        return new Manifest(last, members, List.of(), last.index() == 0 ? List.of() : List.of(last), null, null);
     }
 
     public static Manifest decode(byte[] bytes) {
@@ -50,12 +52,18 @@ public record Manifest(Position last, Membership members, List<StoredFile> files
         return CODEC.encode(this);
     }
 
-    /** Whether this checkpoint is known to have another entry in the place of one that a log has committed. */
-    public boolean contradicts(RaftLog log) {
+    /**
+     * Whether this checkpoint is known to have another entry in the place of one that a log has committed.
+     *
+     * @param own that log's checkpoint
+     */
+    public boolean contradicts(RaftLog log, Manifest own) {
         Position committed = log.at(log.commit());
         boolean inAnotherTerm = committed.index() < index() && termStartOf(committed.index())
                 .filter(start -> start.term() != committed.term()).isPresent();
-        return inAnotherTerm || allTrails().anyMatch(trail -> trail.contradicts(log));
+        boolean lacksALandmark = landmarks != null && committed.index() <= index()
+                && landmarks.contradict(Landmarks.of(own.landmarks, log, committed.index()));
+        return inAnotherTerm || lacksALandmark || allTrails().anyMatch(trail -> trail.contradicts(log));
     }
 
     /** Whether this checkpoint is known to follow from all that a log has committed. */

@@ -3,6 +3,7 @@ package org.payledger.consensus.checkpoint;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.payledger.consensus.core.Lag;
 import org.payledger.consensus.core.RaftLog;
 
 /**
@@ -13,7 +14,7 @@ import org.payledger.consensus.core.RaftLog;
  */
 public record Trail(int node, long first, List<Long> hashes) {
     /** A member that has fallen silent is sent entries for a second more, which is far fewer than these. */
-    private static final int MARGIN = 8192;
+    private static final int MARGIN = 2 * Lag.FAR;
     /** Keeps a manifest small enough to send. */
     private static final int MOST_HASHES = 1 << 18;
 

@@ -251,7 +251,8 @@ public final class Leader implements Role {
 
     /** Only an entry of this term is committed by counting. Those before it follow. */
     private boolean advanceCommit() {
-        long index = reachedByQuorum(log.synced(), follower -> follower.match, log.commit());
+        long index = reachedByQuorum(log.synced(), follower -> follower.match, follower -> follower.lag.countsFrom(),
+                log.commit());
         if (index <= log.commit() || index < firstIndex) return false;
         log.commitUpTo(index);
         commit = index;
@@ -266,7 +267,7 @@ public final class Leader implements Role {
 
     /** Whether a follower commits an entry by syncing it after this leader has, as one of three voters does. */
     boolean isQuorumWith(Progress follower) {
-        return mayChangeMembers() && follower.isSure()
+        return mayChangeMembers() && follower.isSure() && follower.lag.countsFrom() <= log.commit()
                 && Quorum.isReached(log.members(),
                         node -> node == raft.self || node == follower.node ? Trust.SURE : null);
     }
@@ -311,6 +312,7 @@ public final class Leader implements Role {
     @Override
     public void flush() {
         welcome();
+        logLandmarks();
         long round = rounds.next();
         boolean prompt = rounds.isAwaited();
         boolean sent = followers.isEmpty();
@@ -393,6 +395,13 @@ public final class Leader implements Role {
         }
     }
 
+    private void logLandmarks() {
+        for (Progress follower : followers.values()) {
+            if (follower.lag.needsLandmark() && heir == Raft.NOBODY)
+                follower.lag.marked(append(Entry.Kind.MEMBERS, log.members().encode()).index());
+        }
+    }
+
     /** Waits for the last commit too, so that the entries in flight are answered by this leader. */
     private void tellHeir() {
         Progress follower = followers.get(heir);
@@ -402,13 +411,23 @@ public final class Leader implements Role {
         heirTold = true;
     }
 
-    /** The highest value that a quorum has reached, or the floor if that is higher. */
     private long reachedByQuorum(long own, ToLongFunction<Progress> value, long floor) {
+        return reachedByQuorum(own, value, _ -> 0, floor);
+    }
+
+    /**
+     * The highest value that a quorum has reached, or the floor if that is higher.
+     *
+     * @param least the lowest value for which a follower counts
+     */
+    private long reachedByQuorum(long own, ToLongFunction<Progress> value, ToLongFunction<Progress> least, long floor) {
         long best = floor;
-        if (own > best && isQuorum(true, other -> value.applyAsLong(other) >= own)) best = own;
+        if (own > best && isQuorum(true, other -> value.applyAsLong(other) >= own && own >= least.applyAsLong(other)))
+            best = own;
         for (Progress follower : followers.values()) {
             long reached = value.applyAsLong(follower);
-            if (reached > best && isQuorum(own >= reached, other -> value.applyAsLong(other) >= reached)) {
+            if (reached > best && isQuorum(own >= reached,
+                    other -> value.applyAsLong(other) >= reached && reached >= least.applyAsLong(other))) {
                 best = reached;
             }
         }

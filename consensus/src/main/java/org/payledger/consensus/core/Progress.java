@@ -16,6 +16,7 @@ final class Progress {
     private static final int SPARE_BYTES_PER_SECOND = 4 << 20;
 
     final int node;
+    final Lag lag;
     @Nullable
     Voice voice;
     /** The last entry that it has synced, and the latest round that it has answered, under its present nonce. */
@@ -70,6 +71,7 @@ final class Progress {
         this.voice = voice;
         log = raft.log;
         old = new OldEntries(raft, node);
+        lag = new Lag(raft, node);
         heardAt = raft.now;
         resumedAfter = log.last().index();
         next = resumedAfter + 1;
@@ -129,6 +131,7 @@ final class Progress {
             timedRound = 0;
         }
         match = Math.max(match, ack.match());
+        if (match > 0) lag.isAt(match);
         applied = Objects.requireNonNullElse(ack.applied(), 0L);
         old.hasApplied(applied);
         next = Math.max(next, match + 1);
@@ -142,6 +145,7 @@ final class Progress {
         // A follower can lose what it had acknowledged, so the match goes back too.
         resumedAfter = Math.min(reject.hint(), log.last().index());
         match = Math.min(match, resumedAfter);
+        lag.isAt(resumedAfter);
         next = resumedAfter + 1;
         old.forgetAfter(resumedAfter);
         resumedInRound = nextRound;

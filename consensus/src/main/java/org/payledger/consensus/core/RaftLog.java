@@ -146,6 +146,11 @@ public final class RaftLog {
         return memberships.lastKey();
     }
 
+    /** The entries of members after the checkpoint, up to an index. */
+    public List<Position> memberEntriesUpTo(long index) {
+        return memberships.subMap(checkpoint.index(), false, index, true).keySet().stream().map(this::at).toList();
+    }
+
     /** The size of the entries after one index, up to and with another. */
     public long bytesBetween(long after, long upTo) {
         return slot(upTo).end - slot(after).end;

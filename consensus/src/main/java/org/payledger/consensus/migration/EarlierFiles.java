@@ -87,7 +87,7 @@ public final class EarlierFiles implements Log.Format {
     public Manifest manifest(Path file) throws IOException {
         EarlierManifest found = Codec.of(EarlierManifest.class).decode(MANIFEST.read(file));
         return new Manifest(new Position(found.last.term, found.last.index, 0), members(found.configuration),
-                found.files, List.of(), null);
+                found.files, List.of(), null, null);
     }
 
     /**

@@ -168,7 +168,7 @@ final class CheckpointCopy implements Transfer.Owner {
                 failed("the peer has another history");
                 return;
             }
-            if (offered.contradicts(raft.log())) throw diverged();
+            if (offered.contradicts(raft.log(), checkpointer.latest())) throw diverged();
             if (!isWanted()) {
                 failed(UNWANTED);
                 return;
