@@ -22,8 +22,9 @@ import org.payledger.consensus.core.RaftLog;
  */
 public record Manifest(Position last, Membership members, List<StoredFile> files, List<Position> termStarts,
         @Since(Manifest.VERSION_OF_TRAILS) @Nullable List<Trail> trails,
-        @Since(Lag.VERSION_OF_LANDMARKS) @Nullable Landmarks landmarks) {
+        @Since(Manifest.VERSION_OF_LANDMARKS) @Nullable Landmarks landmarks) {
     public static final int VERSION_OF_TRAILS = 7;
+    public static final int VERSION_OF_LANDMARKS = Lag.VERSION_OF_LANDMARKS;
     /** Stands for the empty state before the first entry. */
     public static final Manifest NONE = of(Position.START, Membership.NONE);
     private static final int MAX_TERMS = 1000;
