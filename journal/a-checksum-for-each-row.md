@@ -12,6 +12,7 @@ It needed 8 GB for a billion keys, and lost the race whenever the row went wrong
 - **A failure halts the replica.** The entry is in the log by then, but nothing that it did is durable, so a replay from the last checkpoint gives the right outcome. The earlier trial had taken an entry to be beyond recall.
 - **It is on only while nobody confirms the answers.** The views of the audit and the full check never check, since they must be able to name a wrong row.
 - A flush that finds a wrong sum moves the row to a file, where it has no checksum. So after any new fault a sole source logs an entry before it answers, and that starts the full check.
+- Each block in the store's cache has a checksum too, which every replica tests at each hit. A block that fails is read from its file again (`BlockCacheTest`). That is one CRC of a block for a row that had to come from disk, and was not timed.
 
 Our first version halted at every failed read. A replica that has findings reads its known wrong rows beside each rehearsal, so it now only refuses those reads, unless a mending must pass them.
 
@@ -25,5 +26,18 @@ and 462,000-487,000 after (median 468,000). The slowest run was disturbed by its
 | Fault | Why it is still open |
 |---|---|
 | A value goes wrong in the shard's own objects, or before it is hashed | The checksum is then that of the wrong value. Only a second computation could tell. `SoleSourceTest.aSoleSourceDoesNotActOnARowThatWentWrongBeforeItGotItsChecksum` shows it |
-| A block in the cache, a filter, or a slot of a memtable's index | A lost slot looks like an absent key. Not attempted |
+| A filter, or a slot of a memtable's index | A lost slot looks like an absent key. Not attempted |
 | A write uses a wrong row of a file as the last sound replica dies | The row is in the checkpoint, so a replay repeats the write. Mending it from the journal was rejected before. The shard stops, as `UntriedRowsTest.aShardGoesOnAfterAWriteHasUsedAWrongRowAsItsLastSoundReplicaDied` shows |
+
+## Why a value that is wrong before its checksum stays open
+
+A sole source is one machine, and whatever checks it runs on that machine. A checksum shows only that bytes have not changed since it was made. So there is always a first moment at which a value exists and has none.
+
+| Attempt | Result |
+|---|---|
+| Apply each entry twice, on separate copies of the shard's objects | It halves the rate just when one replica carries the shard. Both runs read the same rows, so the test's row, which is wrong with a right checksum, passes both |
+| Check each row against the journal as it is read | Nothing leads from a missing reversal to the record that made it, short of reading the journal. An index for that is more rows of the same store |
+| Repeat the full check without pause | It finds the row after a pass, which takes about 6 s for each million payments. A request that comes sooner still uses it |
+| Answer nothing without a second source | Exact. But a forced quorum, a shard of one replica, and a death beside a fresh copy would then never serve, and each is promised to |
+
+The test's fault is made by writing a wrong row with a right hash, behind the shard's back. Comparing the store's sums with the shard's digest would catch just that, and no fault of real memory, since the shard makes both from one value. So we did not build it.

@@ -5,6 +5,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +24,9 @@ public final class BlockCache {
 
     private static final int OVERHEAD_BYTES = 96;
 
-    private record Place(String file, int block) {}
+    record Place(String file, int block) {}
+
+    private record Block(byte[] rows, int checksum) {}
 
     /** Looks here, and adds whatever it had to read. */
     public final Access filling = new Access() {
@@ -38,7 +41,7 @@ public final class BlockCache {
         }
     };
 
-    private final Map<Place, byte[]> blocks = new LinkedHashMap<>(16, 0.75f, true);
+    private final Map<Place, Block> blocks = new LinkedHashMap<>(16, 0.75f, true);
     private final LongSupplier maxBytes;
     private long bytes;
 
@@ -46,13 +49,32 @@ public final class BlockCache {
         this.maxBytes = maxBytes;
     }
 
-    public synchronized byte @Nullable [] find(Run run, int block) {
-        return blocks.get(new Place(run.info.file(), block));
+    public byte @Nullable [] find(Run run, int block) {
+        return find(new Place(run.info.file(), block));
     }
 
-    private synchronized void add(Place place, byte[] rows) {
-        if (blocks.putIfAbsent(place, rows) == null) bytes += rows.length + OVERHEAD_BYTES;
-        for (Iterator<byte[]> oldest = blocks.values().iterator(); bytes > maxBytes.getAsLong(); oldest.remove())
-            bytes -= oldest.next().length + OVERHEAD_BYTES;
+    /** A block that has changed in memory is dropped, so the reader goes to its file. */
+    synchronized byte @Nullable [] find(Place place) {
+        Block block = blocks.get(place);
+        if (block == null) return null;
+        if (checksumOf(block.rows) == block.checksum) return block.rows;
+        blocks.remove(place);
+        bytes -= block.rows.length + OVERHEAD_BYTES;
+        return null;
+    }
+
+    void add(Place place, byte[] rows) {
+        var block = new Block(rows, checksumOf(rows));
+        synchronized (this) {
+            if (blocks.putIfAbsent(place, block) == null) bytes += rows.length + OVERHEAD_BYTES;
+            for (Iterator<Block> oldest = blocks.values().iterator(); bytes > maxBytes.getAsLong(); oldest.remove())
+                bytes -= oldest.next().rows.length + OVERHEAD_BYTES;
+        }
+    }
+
+    private static int checksumOf(byte[] rows) {
+        var checksum = new CRC32C();
+        checksum.update(rows);
+        return (int) checksum.getValue();
     }
 }
