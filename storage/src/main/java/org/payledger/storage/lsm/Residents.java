@@ -1,11 +1,7 @@
 package org.payledger.storage.lsm;
 
-import java.io.UncheckedIOException;
-import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.payledger.storage.DamagedStore;
-import org.payledger.storage.lsm.bytes.Bytes;
 import org.payledger.storage.lsm.bytes.Cursor;
 import org.payledger.storage.lsm.bytes.Prefetch;
 import org.payledger.storage.lsm.bytes.Row;
@@ -13,7 +9,6 @@ import org.payledger.storage.lsm.memtable.Entries;
 import org.payledger.storage.lsm.memtable.Memtable;
 import org.payledger.storage.lsm.memtable.UndoLog;
 import org.payledger.storage.lsm.run.Probe;
-import org.payledger.storage.lsm.run.Run;
 import org.payledger.storage.lsm.run.RunInfo;
 import org.payledger.storage.lsm.run.Shape;
 
