@@ -1,11 +1,7 @@
 package org.payledger.server.cluster;
 
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.function.IntUnaryOperator;
-import java.util.stream.IntStream;
 import org.payledger.ledger.model.SlotMap;
 
 /** The passing of the slots from {@code from} up to but not including {@code to}, all of one shard, to another. */
@@ -27,47 +23,39 @@ public record SlotMove(int from, int to, int target) {
         return surplus;
     }
 
-    /** The slots once they have been spread over so many shards. The size of each move makes no difference to that. */
+    /** The slots once they have been spread over so many shards. */
     public static SlotMap afterAll(SlotMap slots, int shards) {
         SlotMap spread = slots;
-        for (SlotMove move; (move = next(spread, shards, _ -> SlotMap.SLOTS).orElse(null)) != null;)
+        for (SlotMove move : plan(slots, shards))
             spread = spread.assign(move.from, move.to, move.target);
         return spread;
     }
 
     /**
-     * For each of some shards with too many slots, all that it should give to its next target. They may be moved at the same time, and
-     * {@link #next} begins with the first.
+     * The moves that spread the slots evenly over so many shards. The highest spare slots go to the lowest shard that lacks any.
+     * Making a part of any move leaves the rest of the plan as it was, so they may be made in any order and size.
      */
-    public static List<SlotMove> fromEachSource(SlotMap slots, int shards, int mostSources) {
-        Map<Integer, SlotMove> bySource = new LinkedHashMap<>();
-        SlotMap spread = slots;
-        while (bySource.size() < mostSources) {
-            SlotMove move = next(spread, shards, _ -> SlotMap.SLOTS).orElse(null);
-            if (move == null) break;
-            bySource.putIfAbsent(slots.shardOf(move.from), move);
-            spread = spread.assign(move.from, move.to, move.target);
+    public static List<SlotMove> plan(SlotMap slots, int shards) {
+        int[] surplus = surpluses(slots, shards);
+        List<SlotMove> moves = new ArrayList<>();
+        int target = 0;
+        for (SlotMap.Range range : slots.ranges().reversed()) {
+            int end = slots.endOfRange(range.from());
+            while (end > range.from() && surplus[range.shard()] > 0) {
+                while (surplus[target] >= 0)
+                    target++;
+                int count = Math.min(end - range.from(), Math.min(surplus[range.shard()], -surplus[target]));
+                moves.add(new SlotMove(end - count, end, target));
+                surplus[range.shard()] -= count;
+                surplus[target] += count;
+                end -= count;
+            }
         }
-        return List.copyOf(bySource.values());
+        return moves;
     }
 
-    /** Its last slots, so that the rest stay one range. */
+    /** Its last slots, so that successive moves continue one range, and the map stays short. */
     public SlotMove limitedTo(int count) {
         return new SlotMove(Math.max(from, to - count), to, target);
-    }
-
-    /**
-     * The next move towards an even spread, within the limit for its target. Successive moves continue one range, so the
-     * map stays short.
-     */
-    static Optional<SlotMove> next(SlotMap slots, int shards, IntUnaryOperator limit) {
-        int[] surplus = surpluses(slots, shards);
-        return IntStream.range(0, shards).filter(shard -> surplus[shard] < 0).boxed().findFirst().map(target -> {
-            SlotMap.Range range = slots.ranges().reversed().stream().filter(owned -> surplus[owned.shard()] > 0)
-                    .findFirst().orElseThrow();
-            int end = slots.endOfRange(range.from());
-            int count = Math.min(limit.applyAsInt(target), Math.min(surplus[range.shard()], -surplus[target]));
-            return new SlotMove(Math.max(range.from(), end - count), end, target);
-        });
     }
 }

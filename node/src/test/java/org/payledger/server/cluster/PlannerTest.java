@@ -185,12 +185,12 @@ class PlannerTest {
     @CsvSource({"1,2,16384", "3,12,64", "6,7,1", "12,333,100"})
     void evensTheSlotsAndMovesNoneTwice(int from, int to, int limit) {
         SlotMap slots = SlotMap.even(from);
-        for (var move = SlotMove.next(slots, to, _ -> limit); move
-                .isPresent(); move = SlotMove.next(slots, to, _ -> limit)) {
-            assertThat(slots.shardOf(move.get().from())).isLessThan(from);
-            assertThat(move.get().to()).isLessThanOrEqualTo(slots.endOfRange(move.get().from()))
-                    .isLessThanOrEqualTo(move.get().from() + limit);
-            slots = slots.assign(move.get().from(), move.get().to(), move.get().target());
+        for (List<SlotMove> plan; !(plan = SlotMove.plan(slots, to)).isEmpty();) {
+            SlotMove move = plan.getFirst().limitedTo(limit);
+            assertThat(slots.shardOf(move.from())).isLessThan(from);
+            assertThat(move.to()).isLessThanOrEqualTo(slots.endOfRange(move.from()))
+                    .isLessThanOrEqualTo(move.from() + limit);
+            slots = slots.assign(move.from(), move.to(), move.target());
         }
         assertThat(SlotMove.counts(slots, to)).isEqualTo(SlotMove.counts(SlotMap.even(to), to));
         assertThat(slots.ranges()).hasSizeLessThanOrEqualTo(from + to)
@@ -198,17 +198,17 @@ class PlannerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"3,4,100", "8,9,7", "3,12,64", "8,16,50", "20,21,16"})
-    void movesFromSeveralShardsAtOnceEndAsThoseInTurnDo(int from, int to, int limit) {
+    @CsvSource({"3,4,100", "8,9,7", "3,12,64", "8,16,50", "20,21,16", "32,40,9"})
+    void movesInAnyOrderAndSizeEndAsThoseInTurnDo(int from, int to, int limit) {
+        var random = new Random(from);
         SlotMap slots = SlotMap.even(from);
-        assertThat(SlotMove.fromEachSource(slots, to, 8)).hasSize(Math.min(from, 8));
-        while (!SlotMove.fromEachSource(slots, to, 8).isEmpty()) {
-            List<SlotMove> round = SlotMove.fromEachSource(slots, to, 8);
-            SlotMap before = slots;
-            assertThat(round).map(move -> before.shardOf(move.from())).doesNotHaveDuplicates()
-                    .allMatch(source -> source < from);
-            for (SlotMove move : round)
-                slots = slots.assign(move.limitedTo(limit).from(), move.to(), move.target());
+        assertThat(SlotMove.plan(slots, to).stream().map(move -> SlotMap.even(from).shardOf(move.from())).distinct())
+                .hasSize(from);
+        for (List<SlotMove> plan; !(plan = SlotMove.plan(slots, to)).isEmpty();) {
+            SlotMove move = plan.get(random.nextInt(plan.size())).limitedTo(1 + random.nextInt(limit));
+            assertThat(slots.shardOf(move.from())).isLessThan(from);
+            slots = slots.assign(move.from(), move.to(), move.target());
+            assertThat(slots.ranges()).hasSizeLessThanOrEqualTo(2 * (from + to));
         }
         assertThat(slots.ranges()).isEqualTo(SlotMove.afterAll(SlotMap.even(from), to).ranges());
     }

@@ -1,12 +1,17 @@
 package org.payledger.server.cluster.slots;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.server.cluster.Chore;
@@ -19,23 +24,34 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Spreads the slots evenly after shards are added, in rounds of one move from each shard that has too many. It runs on the leader
- * of shard 0, and belongs to the cluster's loop.
+ * Spreads the slots evenly after shards are added. Each shard that has too many makes one move after another, and waits for no other.
+ * It runs on the leader of shard 0, and belongs to the cluster's loop.
  *
- * <p>A round's first move is written in the map before it starts, so whoever leads next finishes that same move. Only that one may
- * give a shard its first slots. The others are written when they have ended. If one never is, a later round takes the same slots,
- * and finds them wherever they are.
+ * <p>One move at a time is <b>announced</b> in the map before it starts, so whoever leads next finishes that same move. Only that one
+ * may give a shard its first slots. The others are written when they have ended. If one never is, a later move takes the same slots,
+ * and finds them wherever they are. Every move starts from a map that has just been read, and that has its source's last one. So a
+ * deposed leader makes at most one more for each source.
  */
 public final class SlotSpreader {
     private static final Logger LOG = LoggerFactory.getLogger(SlotSpreader.class);
-    /** All their keys pass through this node, and often go to one shard, which must go on serving. */
-    private static final int MOST_MOVES = 8;
+    /** All their keys pass through this node. */
+    private static final int MOST_MOVES = 64;
+    /** A target must go on serving, and the pauses of its moves share its time. */
+    private static final int MOST_TO_ONE_TARGET = 8;
+    /** How soon a move begins that no other's end has made due. */
+    private static final Duration LOOK_PERIOD = Duration.ofMillis(200);
 
     private final ClusterContext node;
     private final BackgroundGateway gateway;
     private final BooleanSupplier leads;
     private final RollCall rollCall;
     private final Map<Integer, MoveSize> sizesByTarget = new HashMap<>();
+    /** By source, the moves that are under way. */
+    private final Map<Integer, SlotMove> running = new HashMap<>();
+    /** By source, those that have ended, and that the map has yet to be told of. */
+    private final Map<Integer, SlotMove> ended = new HashMap<>();
+    /** Completes when the next move ends, and fails if that has. */
+    private CompletableFuture<@Nullable Void> nextEnd = new CompletableFuture<>();
 
     public SlotSpreader(ClusterContext node, BackgroundGateway gateway, BooleanSupplier leads, RollCall rollCall) {
         this.rollCall = rollCall;
@@ -44,69 +60,115 @@ public final class SlotSpreader {
         this.leads = leads;
     }
 
-    /** Makes moves until none is due. */
+    /** Makes moves until none is due or under way, or until one fails. The others then go on, and a later run sees to them. */
     public CompletableFuture<Void> run() {
-        if (!leads.getAsBoolean() || node.maps().isRecovering() || announced(node.map()).moving() == null)
+        if (!leads.getAsBoolean() || node.maps().isRecovering()) {
+            ended.clear();
             return Chore.DONE;
-        return node.register().change(this::announced).thenCompose(map -> {
-            SlotMove move = map.moving();
-            return move == null ? Chore.DONE : makeRound(map, move).thenCompose(_ -> run());
+        }
+        var anEnd = new CompletableFuture<@Nullable Void>();
+        nextEnd = anEnd;
+        return step().thenCompose(_ -> running.isEmpty() && !anEnd.isDone()
+                ? Chore.DONE
+                : CompletableFuture.anyOf(anEnd, node.loop().after(LOOK_PERIOD.toNanos())).thenCompose(_ -> run()));
+    }
+
+    /** Writes the moves that have ended in the map, and starts those that are then due. */
+    private CompletableFuture<Void> step() {
+        var progress = new Progress(Set.copyOf(running.keySet()), Map.copyOf(ended), sizesByTarget.entrySet().stream()
+                .collect(Collectors.toMap(Map.Entry::getKey, size -> size.getValue().slots())));
+        ClusterMap known = node.map();
+        if (ended.isEmpty() && progress.announce(known).equals(known) && startable(known, progress).isEmpty())
+            return Chore.DONE;
+        return node.register().change(map -> progress.announce(progress.record(map))).thenAccept(map -> {
+            ended.keySet().removeAll(progress.made.keySet());
+            startable(map, progress).forEach(move -> start(map.slots().shardOf(move.from()), move));
         });
     }
 
-    /** It waits for every move, and then fails if any has. */
-    private CompletableFuture<Void> makeRound(ClusterMap map, SlotMove first) {
-        int firstSource = map.slots().shardOf(first.from());
+    /** One move for each source that has none, as far as there is room. The announced move goes first. */
+    private List<SlotMove> startable(ClusterMap map, Progress progress) {
+        Set<Integer> busy = new HashSet<>(running.keySet());
+        busy.addAll(ended.keySet());
         int[] owned = SlotMove.counts(map.slots(), map.placements().size());
-        List<SlotMove> moves = Stream.concat(Stream.of(first), due(map)
-                .filter(move -> map.slots().shardOf(move.from()) != firstSource && owned[move.target()] > 0
-                        && map.clusterVersion() >= Gateway.VERSION_8))
-                .toList();
-        List<SlotMove> made = new ArrayList<>();
-        CompletableFuture<Void> all = CompletableFuture.allOf(moves.stream()
-                .map(move -> make(move).thenRun(() -> made.add(move)))
-                .toArray(CompletableFuture<?>[]::new));
-        return all.exceptionally(_ -> null).thenCompose(_ -> made.contains(first)
-                ? node.register().change(latest -> first.equals(latest.moving()) ? ended(latest, made) : latest)
-                        .thenCompose(_ -> all)
-                : all);
+        int[] arriving = new int[owned.length];
+        running.values().stream().filter(move -> move.target() < owned.length)
+                .forEach(move -> arriving[move.target()]++);
+        Stream<SlotMove> others = map.clusterVersion() >= Gateway.VERSION_8
+                ? progress.due(map).filter(move -> owned[move.target()] > 0)
+                : Stream.empty();
+        List<SlotMove> moves = new ArrayList<>();
+        for (SlotMove move : Stream.concat(Stream.ofNullable(map.moving()), others).toList()) {
+            boolean hasRoom = running.size() + moves.size() < MOST_MOVES
+                    && arriving[move.target()] < MOST_TO_ONE_TARGET;
+            if (!hasRoom || !busy.add(map.slots().shardOf(move.from()))) continue;
+            arriving[move.target()]++;
+            moves.add(move);
+        }
+        return moves;
     }
 
-    private CompletableFuture<Void> make(SlotMove move) {
-        return gateway.call(ledger -> ledger.moveSlots(move.from(), move.to(), move.target())).thenAccept(pause -> {
-            LOG.info("Moved {} slots to shard {}; they paused for {} ms and {} rows", move.to() - move.from(),
-                    move.target(), pause.micros() / 1000, pause.rows());
-            sizeFor(move).note(move, pause);
-        });
+    private void start(int source, SlotMove move) {
+        running.put(source, move);
+        gateway.call(ledger -> ledger.moveSlots(move.from(), move.to(), move.target()))
+                .whenComplete((pause, failure) -> {
+                    running.remove(source);
+                    if (failure != null) {
+                        nextEnd.completeExceptionally(failure);
+                        return;
+                    }
+                    LOG.info("Moved {} slots to shard {}; they paused for {} ms and {} rows", move.to() - move.from(),
+                            move.target(), pause.micros() / 1000, pause.rows());
+                    sizesByTarget.computeIfAbsent(move.target(), _ -> new MoveSize()).note(move, pause);
+                    ended.put(source, move);
+                    nextEnd.complete(null);
+                });
     }
 
-    private ClusterMap ended(ClusterMap map, List<SlotMove> moves) {
-        SlotMap slots = map.slots();
-        for (SlotMove move : moves)
-            slots = slots.assign(move.from(), move.to(), move.target());
-        return announced(map.with(slots, null));
-    }
+    /** The moves as they stood at one moment. It never changes, since the map is changed on a worker. */
+    private final class Progress {
+        private final Set<Integer> busySources;
+        private final Map<Integer, SlotMove> made;
+        private final Map<Integer, Integer> slotsByTarget;
 
-    /** A shard's first slots wait until every node knows of it. They go before other moves, which can then run beside the rest. */
-    private ClusterMap announced(ClusterMap map) {
-        if (map.moving() != null) return map;
-        int newcomer = map.slots().shards();
-        List<SlotMove> due = due(map).toList();
-        return due.stream().filter(move -> move.target() == newcomer).findFirst()
-                .filter(_ -> rollCall.isKnown(map, newcomer))
-                .or(() -> due.stream().filter(move -> move.target() < newcomer).findFirst())
-                .map(move -> map.with(map.slots(), move)).orElse(map);
-    }
+        Progress(Set<Integer> busySources, Map<Integer, SlotMove> made, Map<Integer, Integer> slotsByTarget) {
+            this.busySources = busySources;
+            this.made = made;
+            this.slotsByTarget = slotsByTarget;
+        }
 
-    /** A shard is given slots only once it has all its copies. */
-    private Stream<SlotMove> due(ClusterMap map) {
-        int sources = map.clusterVersion() >= Gateway.VERSION_8 ? MOST_MOVES : 1;
-        return SlotMove.fromEachSource(map.slots(), map.placements().size(), sources).stream()
-                .filter(move -> map.placements().get(move.target()).members().size() >= map.replicas())
-                .map(move -> move.limitedTo(sizeFor(move).slots()));
-    }
+        /** It leaves out a move if another leader has since written or announced any of its slots, or if its target has been forgotten. */
+        ClusterMap record(ClusterMap map) {
+            SlotMap slots = map.slots();
+            SlotMove announced = map.moving();
+            for (int source : made.keySet().stream().sorted().toList()) {
+                SlotMove move = made.get(source);
+                if (move.equals(announced)) announced = null;
+                boolean isNews = slots.shardOf(move.from()) == source && slots.endOfRange(move.from()) >= move.to()
+                        && (announced == null || announced.to() <= move.from() || announced.from() >= move.to());
+                if (isNews && move.target() < map.placements().size() && map.hasSlots(move.target()))
+                    slots = slots.assign(move.from(), move.to(), move.target());
+            }
+            return map.with(slots, announced);
+        }
 
-    private MoveSize sizeFor(SlotMove move) {
-        return sizesByTarget.computeIfAbsent(move.target(), _ -> new MoveSize());
+        /** A shard's first slots wait until every node knows of it. They go before other moves, which can then run beside the rest. */
+        ClusterMap announce(ClusterMap map) {
+            if (map.moving() != null) return map;
+            int newcomer = map.slots().shards();
+            List<SlotMove> due = due(map).toList();
+            return due.stream().filter(move -> move.target() == newcomer).findFirst()
+                    .filter(_ -> rollCall.isKnown(map, newcomer))
+                    .or(() -> due.stream().filter(move -> move.target() < newcomer
+                            && !busySources.contains(map.slots().shardOf(move.from()))).findFirst())
+                    .map(move -> map.with(map.slots(), move)).orElse(map);
+        }
+
+        /** A shard is given slots only once it has all its copies. */
+        Stream<SlotMove> due(ClusterMap map) {
+            return SlotMove.plan(map.slots(), map.placements().size()).stream()
+                    .filter(move -> map.placements().get(move.target()).members().size() >= map.replicas())
+                    .map(move -> move.limitedTo(slotsByTarget.getOrDefault(move.target(), 1)));
+        }
     }
 }
