@@ -11,6 +11,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,10 @@ public final class SlotMover {
     private static final int FEW_PAGES = 4;
     private static final int MOST_TRIES = 30;
     private static final int RETRY_MILLIS = 200;
+
+    /** The two shards as an attempt finds them, before it sends anything. */
+    private record Sides(Reply.Doubting target, Reply.Doubting source, boolean isSourceMended, boolean countsPages,
+            boolean ordersLate) {}
 
     private final Calls calls;
     /** When the present attempt began. */
@@ -65,13 +70,12 @@ public final class SlotMover {
         return Futures.loop(from,
                 slot -> calls.atOwner(slot, shard -> calls.write(shard, new Command.BeginMove(slot, to, target)))
                         .thenCompose(reply -> switch (reply) {
-                            case Reply.Moving(Move move) ->
-                                clearWayFor(move).thenCompose(_ -> finish(move)).thenApply(_ -> Optional.of(slot));
-                            default -> {
-                                int ownedUpTo = ByteBuffer.wrap(((Reply.More) reply).cursor()).getChar();
-                                yield completedFuture(ownedUpTo < to ? Optional.of(ownedUpTo) : Optional.empty());
-                            }
-                        }))
+                            case Reply.Moving(Move move) -> clearWayFor(move).thenCompose(_ -> finish(move)).thenApply(
+                                    hasEnded -> hasEnded && move.target() == target && move.covers(slot)
+                                            ? move.to()
+                                            : slot);
+                            default -> completedFuture((int) ByteBuffer.wrap(((Reply.More) reply).cursor()).getChar());
+                        }).thenApply(ownedUpTo -> ownedUpTo < to ? Optional.of(ownedUpTo) : Optional.empty()))
                 .thenApply(_ -> new Pause(pausedRows, pausedMicros));
     }
 
@@ -80,53 +84,66 @@ public final class SlotMover {
      * quorum has lost its beginning, and then the target must not be told that it has everything.
      */
     public CompletableFuture<Boolean> finish(Move move) {
-        return attempt(move, accept -> then(copy(move, cursor -> new Query.Reservations(move, cursor)),
-                () -> then(catchUp(move), () -> then(handOver(move, accept),
+        return attempt(move, (sides, accept) -> then(copy(move, cursor -> new Query.Reservations(move, cursor)),
+                () -> then(catchUp(move, sides), () -> then(handOver(move, accept),
                         () -> pages(_ -> relay(move.source(), new Command.EndMove(move)))))));
     }
 
     /** Gives the target what it has lost of a move that has ended. The source only answers queries. */
     public CompletableFuture<Boolean> sendAgain(Move move) {
-        return attempt(move, accept -> then(copy(move, cursor -> new Query.Reservations(move, cursor)),
+        return attempt(move, (_, accept) -> then(copy(move, cursor -> new Query.Reservations(move, cursor)),
                 () -> then(copy(move, cursor -> new Query.FormerHomes(move, cursor)),
                         () -> conclude(accept, List.of()).thenApply(_ -> true))));
     }
 
     /** Starts again if either side puts up a fence meanwhile. */
-    private CompletableFuture<Boolean> attempt(Move move, Function<Command.Accept, CompletableFuture<Boolean>> steps) {
+    private CompletableFuture<Boolean> attempt(Move move, BiFunction<Sides, Command.Accept, CompletableFuture<Boolean>> steps) {
         since = calls.clock();
         sentPages = 0;
         packedFrom = START;
-        return calls.doubts(move.target()).thenCompose(target -> calls.doubts(move.source())
-                .thenCompose(source -> acceptance(move, target, source)))
-                .thenCompose(accept -> announce(move).thenCompose(_ -> steps.apply(accept)))
+        return survey(move).thenCompose(sides -> acceptance(move, sides)
+                .thenCompose(accept -> announce(move, sides).thenCompose(_ -> steps.apply(sides, accept))))
                 .exceptionallyCompose(
                         failure -> Unavailable.isOutdated(failure) ? attempt(move, steps) : failedFuture(failure));
     }
 
-    private CompletableFuture<Boolean> announce(Move move) {
+    /** It takes one round trip. */
+    private CompletableFuture<Sides> survey(Move move) {
+        CompletableFuture<Reply.Doubting> target = calls.doubts(move.target());
+        CompletableFuture<Reply.Doubting> source = calls.doubts(move.source());
+        CompletableFuture<Boolean> isMended = Soundness.hasMended(calls, move.source());
+        CompletableFuture<Boolean> countsPages = calls.hasVersion6(move.target());
+        CompletableFuture<Boolean> ordersLate = calls.hasVersion(move.source(), Calls.VERSION_7);
+        return CompletableFuture.allOf(target, source, isMended, countsPages, ordersLate)
+                .thenApply(_ -> new Sides(target.join(), source.join(), isMended.join(), countsPages.join(),
+                        ordersLate.join()));
+    }
+
+    private CompletableFuture<Boolean> announce(Move move, Sides sides) {
         next = null;
-        return calls.hasVersion6(move.target()).thenCompose(counts -> counts
+        return sides.countsPages
                 ? pages(_ -> calls.read(move.target(), new Query.NextToDiscard(move))
                         .thenCompose(page -> deliver(move, new Command.Expect(move, ((Reply.More) page).cursor())))
                         .thenApply(reply -> {
                             if (reply instanceof Reply.Expected(long attempt)) next = new Consignment(attempt, 0, null);
                             return reply;
                         }))
-                : completedFuture(true));
+                : completedFuture(true);
     }
 
-    private CompletableFuture<Command.Accept> acceptance(Move move, Reply.Doubting target, Reply.Doubting source) {
+    private CompletableFuture<Command.Accept> acceptance(Move move, Sides sides) {
+        Reply.Doubting target = sides.target;
+        Reply.Doubting source = sides.source;
         Command.Accept accept = new Command.Accept(move, target.forcedQuorums(), source, null);
         // A target that has the slots already accepts even a count that it does not have.
         Command.Accept onlyIfDone = new Command.Accept(move, -1, source, null);
         // Rather now than after every reservation has been copied.
         if (calls.isOutdated(move.source(), since)) throw Unavailable.outdated();
-        return Soundness.hasMended(calls, move.source()).thenCompose(isMended -> isMended && source.doubt() == null
+        return sides.isSourceMended && source.doubt() == null
                 ? completedFuture(accept)
                 : calls.relay(move.target(), since, onlyIfDone).thenCompose(reply -> reply instanceof Reply.Ok
                         ? completedFuture(onlyIfDone)
-                        : handOnMending(accept, target)));
+                        : handOnMending(accept, target));
     }
 
     /**
@@ -169,9 +186,9 @@ public final class SlotMover {
      * Copies the reservations that were made during the copy, while the source still serves, until less than a page is left for the
      * pause. If they come about as fast as it copies them, it gives that up.
      */
-    private CompletableFuture<Boolean> catchUp(Move move) {
+    private CompletableFuture<Boolean> catchUp(Move move, Sides sides) {
         int most = sentPages + CATCH_UP_FACTOR * sentPages;
-        return calls.hasVersion(move.source(), Calls.VERSION_7).thenCompose(can -> !can
+        return !sides.ordersLate
                 ? completedFuture(true)
                 : pages(cursor -> read(move,
                         new Query.Reservations(move, cursor.length == 0 ? LateReservations.firstCursor() : cursor))
@@ -182,7 +199,7 @@ public final class SlotMover {
                                 return completedFuture(Reply.OK);
                             packedFrom = page.cursor();
                             return send(move, page.parcels()).thenApply(_ -> progress(page.cursor()));
-                        })));
+                        }));
     }
 
     private CompletableFuture<Boolean> handOver(Move move, Command.Accept accept) {

@@ -39,8 +39,6 @@ import org.payledger.ledger.store.Table;
  */
 public final class KeyUses {
     private static final int ROW_BYTES = 12;
-    private static final int ROWS_PER_PAGE = 1000;
-
     private static final int FILTERS_PER_PAGE = 100;
     /** Begins a move's cursor among the filters. No slot and no period's index does. */
     private static final byte[] AMONG_FILTERS = {-1, -1};
@@ -245,7 +243,7 @@ public final class KeyUses {
     }
 
     /** The rows come first, and then the filters. */
-    public Reply page(Move move, byte[] cursor) {
+    public Reply page(Move move, byte[] cursor, int mostRows) {
         if (RowKeys.startsWith(cursor, AMONG_FILTERS)) {
             Reply.Parcels page = packed.page(move, Arrays.copyOfRange(cursor, AMONG_FILTERS.length, cursor.length),
                     FILTERS_PER_PAGE);
@@ -255,7 +253,7 @@ public final class KeyUses {
         }
         int index = indexOf(cursor);
         Rows.Page<Rows.Present> page = rows.page(cursor,
-                key -> index >= past.first && indexOf(key) == index && move.covers(slotOf(key)), ROWS_PER_PAGE);
+                key -> index >= past.first && indexOf(key) == index && move.covers(slotOf(key)), mostRows);
         return new Reply.Parcels(page.map(use -> useOf(use.key())),
                 page.isLast() ? cursor(move, index + 1) : page.next());
     }

@@ -29,6 +29,11 @@ public final class LiveReservations {
 
     /** Only for queries. The slots must be one range. */
     public Rows.Page<ReservationRow> page(byte[] from, IntPredicate slots) {
+        return page(from, slots, RESERVATIONS_PER_PAGE);
+    }
+
+    /** The same, with up to so many. */
+    public Rows.Page<ReservationRow> page(byte[] from, IntPredicate slots, int limit) {
         long first = cellOf(from);
         boolean isFixed = pageEnds.fixedSteps() > 0;
         long[] end = {isFixed ? first + pageEnds.fixedSteps() : Long.MAX_VALUE};
@@ -42,9 +47,9 @@ public final class LiveReservations {
             }
             ReservationRow row = ReservationRow.CODEC.decode(value);
             if (!keys.forgotten(row.reservation().time())) live.add(new Rows.Row<>(key, row));
-            return live.size() < RESERVATIONS_PER_PAGE;
+            return live.size() < limit;
         });
-        if (live.size() == RESERVATIONS_PER_PAGE)
+        if (live.size() == limit)
             return new Rows.Page<>(live, Arrays.copyOf(live.getLast().key(), RowKeys.KEY_BYTES + 1));
         long nextSlot = end[0] >>> Character.SIZE;
         return new Rows.Page<>(live, nextSlot <= KeyHash.UNKNOWN_SLOT && slots.test((int) nextSlot)

@@ -4,32 +4,41 @@ import org.payledger.ledger.gateway.moves.Pause;
 import org.payledger.server.cluster.SlotMove;
 
 /**
- * How many slots to move to one shard at once. Requests for them wait while their accounts pass over, a page at a time, so a slow
- * cluster moves one page and a fast one a few. Less than a page takes as long, unless the target's code is still cold.
+ * How many slots to move to one shard at once. Requests for them wait while their accounts pass over. That takes a few round trips
+ * however few they are, so a move is sized by what its rows add to the shortest pause. It starts small, as the target's code is cold.
  */
 final class MoveSize {
-    private static final long PAUSE_MICROS = 100_000;
-    private static final int FIRST_ROWS = 50;
-    /** A page has 1,000, and slots differ. */
-    private static final int PAGE_ROWS = 800;
-    private static final int MAX_ROWS = 4_000;
+    /** What the rows may add to the round trips. */
+    private static final long ROWS_MICROS = 120_000;
+    /** Where the round trips are slow, they add less. The rest of half a second is left for chance. */
+    private static final long PAUSE_MICROS = 320_000;
+    private static final int FIRST_ROWS = 100;
+    /** Fewer would make no pause shorter. */
+    private static final int LEAST_ROWS = 800;
+    private static final int MAX_ROWS = 8_000;
     private static final int MAX_SLOTS = 256;
 
     private int rows = FIRST_ROWS;
     private double rowsPerSlot;
     /** Small until enough slots have moved to show how full they are. */
     private int mostSlots = 1;
+    private long shortestMicros = Long.MAX_VALUE;
 
     int slots() {
-        return Math.clamp((long) (rows / rowsPerSlot), 1, mostSlots);
+        return Math.clamp(Math.round(rows / rowsPerSlot), 1, mostSlots);
     }
 
     void note(SlotMove move, Pause pause) {
-        long inTime = pause.rows() * PAUSE_MICROS / Math.max(1, pause.micros());
-        rows = Math.min(rows * 4 / 3, Math.clamp(inTime, PAGE_ROWS, MAX_ROWS));
+        int slots = move.to() - move.from();
+        // Another driver has done the work, so this says nothing of the slots.
+        if (pause.micros() == 0) return;
+        shortestMicros = Math.min(shortestMicros, pause.micros());
+        long allowed = Math.min(ROWS_MICROS, PAUSE_MICROS - shortestMicros);
+        long inTime = pause.rows() * allowed / Math.max(1, pause.micros() - shortestMicros);
+        // One slow move is more often bad luck than a sign of its size.
+        rows = Math.min(rows * 3 / 2, Math.clamp(Math.max(inTime, rows / 2), LEAST_ROWS, MAX_ROWS));
 
-        rowsPerSlot = (double) pause.rows() / (move.to() - move.from());
-        mostSlots = Math.min(4 * (move.to() - move.from()), MAX_SLOTS);
+        rowsPerSlot = (double) pause.rows() / slots;
+        mostSlots = Math.min(4 * slots, MAX_SLOTS);
     }
-
 }
