@@ -135,7 +135,7 @@ public final class MilestoneBook {
         return taken;
     }
 
-    private static byte[] keyOf(Move move) {
+    static byte[] keyOf(Move move) {
         return MoveLog.key(RowKeys.HANDOVERS, move);
     }
 }
