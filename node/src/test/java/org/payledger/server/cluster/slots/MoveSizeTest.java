@@ -11,27 +11,44 @@ class MoveSizeTest {
 
     @Test
     void aSlowClusterMovesOnePageAndNoLess() {
-        assertThat(settle(10, 900_000)).isEqualTo(80);
+        assertThat(settle(10, 900_000, 0)).isEqualTo(80);
     }
 
     @Test
     void aFastClusterMovesMoreExceptAtFirst() {
-        size.note(new SlotMove(0, 1, 3), new Pause(25, 20_000));
-        assertThat(size.slots()).isEqualTo(2);
-        assertThat(settle(25, 20_000)).isEqualTo(160);
+        size.note(new SlotMove(0, 1, 3), new Pause(50, 20_000));
+        assertThat(size.slots()).isEqualTo(3);
+        assertThat(settle(50, 20_000, 0)).isEqualTo(160);
+    }
 
+    @Test
+    void slowRoundTripsDoNotShrinkAMove() {
+        assertThat(settle(200, 190_000, 40)).isBetween(15, 17);
+    }
+
+    @Test
+    void costlyRowsDo() {
+        assertThat(settle(200, 20_000, 100)).isBetween(6, 8);
+    }
+
+    @Test
+    void aMoveThatAnotherDriverMadeChangesNothing() {
+        int slots = settle(200, 190_000, 40);
+        size.note(new SlotMove(0, slots, 3), new Pause(0, 0));
+        assertThat(size.slots()).isEqualTo(slots);
     }
 
     @Test
     void fullSlotsMoveOneAtATimeAndEmptyOnesInBulk() {
-        assertThat(settle(10_000, 20_000)).isEqualTo(1);
-        assertThat(settle(0, 900_000)).isEqualTo(256);
+        assertThat(settle(10_000, 20_000, 0)).isEqualTo(1);
+        assertThat(settle(0, 900_000, 0)).isEqualTo(256);
     }
 
-    private int settle(int rowsPerSlot, long pauseMicros) {
+    private int settle(int rowsPerSlot, long roundTripsMicros, long rowMicros) {
         for (int i = 0; i < 20; i++) {
             int slots = size.slots();
-            size.note(new SlotMove(0, slots, 3), new Pause(slots * rowsPerSlot, pauseMicros));
+            int rows = slots * rowsPerSlot;
+            size.note(new SlotMove(0, slots, 3), new Pause(rows, roundTripsMicros + rows * rowMicros));
         }
         return size.slots();
     }
