@@ -17,7 +17,7 @@ import org.payledger.ledger.shard.state.Rows;
  */
 public final class LiveReservations {
     private static final int RESERVATIONS_PER_PAGE = 1000;
-    private static final int MOST_ROWS_PER_PAGE = 50 * RESERVATIONS_PER_PAGE;
+    private static final int MOST_ROWS_PER_RESERVATION = 50;
 
     private final KeyBook keys;
     private final PageEnds pageEnds;
@@ -41,7 +41,7 @@ public final class LiveReservations {
         List<Rows.Row<ReservationRow>> live = new ArrayList<>();
         keys.reservations.store().scan(keys.reservations.table(), from, (key, value) -> {
             if (!slots.test(RowKeys.slotOf(key)) || cellOf(key) >= end[0]) return false;
-            if (++read[0] == MOST_ROWS_PER_PAGE && !isFixed) {
+            if (++read[0] == MOST_ROWS_PER_RESERVATION * limit && !isFixed) {
                 end[0] = cellOf(key) + 1;
                 pageEnds.noteCut((int) (end[0] - first));
             }
