@@ -24,7 +24,8 @@ final class PausedMoverTest extends ForcedLedger {
         int slot = SlotMap.slotOf(shop);
         new Gateway(port, world.rules, world::map).moveSlots(slot, slot + 1, THIRD);
         // Once the target has heard of the handover, a copy that lacks it is declined, and there is no loss to be paused through.
-        for (int passed = 0; passed < pausedAfterMicros && world.shard(LOSER).slots().shardOf(slot) == LOSER; passed += 10)
+        for (int passed = 0; passed < pausedAfterMicros
+                && world.shard(LOSER).slots().shardOf(slot) == LOSER; passed += 10)
             world.pass(10);
         port.pause();
         loser.loseAllBut(surviving);

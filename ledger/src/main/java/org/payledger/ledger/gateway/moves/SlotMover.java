@@ -97,7 +97,8 @@ public final class SlotMover {
     }
 
     /** Starts again if either side puts up a fence meanwhile. */
-    private CompletableFuture<Boolean> attempt(Move move, BiFunction<Sides, Command.Accept, CompletableFuture<Boolean>> steps) {
+    private CompletableFuture<Boolean> attempt(Move move,
+            BiFunction<Sides, Command.Accept, CompletableFuture<Boolean>> steps) {
         since = calls.clock();
         sentPages = 0;
         packedFrom = START;
