@@ -240,6 +240,11 @@ public sealed interface Command {
     @Tag(19)
     record BeginMove(int from, int to, int target) implements Command {}
 
+    /** To a source that still serves the slots: bundles the next waiting notices after a cursor, so that they are copied before the pause. */
+    @Tag(184)
+    @Since(9)
+    record Bundle(Move move, byte[] cursor) implements Command {}
+
     /** To a source: stops serving the slots, and packs the next homes and parked facts after a cursor. */
     @Tag(20)
     record Pack(Move move, byte[] cursor) implements Command {}

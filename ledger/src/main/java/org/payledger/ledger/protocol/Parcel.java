@@ -57,4 +57,17 @@ public sealed interface Parcel {
     @Tag(26)
     @Since(8)
     record OfImportedHorizon(long time) implements Parcel {}
+
+    /**
+     * One of the pages of a key's waiting notices, which its source has bundled. An empty one says that the source has taken it back.
+     *
+     * @param time when either happened
+     */
+    @Tag(30)
+    @Since(9)
+    record OfBundle(KeyHash key, int part, long time, ParkedPage page) implements Parcel {
+        public boolean isEmpty() {
+            return page.notices().isEmpty();
+        }
+    }
 }

@@ -33,6 +33,7 @@ public final class Traits {
             case Command.SettleSubAccount _,Command.Rest _,Command.Tick _,Command.Expire _ -> false;
             case Command.ReportElapsedTime _,Command.FlagOverdue _,Command.Remember _,Command.StepBackfill _ -> false;
             case Command.EndBackfill _,Command.ForgetKeys _,Command.CloseCase _,Command.BeginMove _ -> false;
+            case Command.Bundle _ -> false;
             case Command.Pack _,Command.Expect _,Command.Unpack _,Command.Accept _,Command.ResumeMove _ -> false;
             case Command.Own _,Command.EndMove _,Command.Disown _,Command.Remind _,Command.Rejoin _ -> false;
             case Command.Unopen _,Command.Invite _,Command.Open _,Command.Fence _,Command.Dated _ -> false;

@@ -175,6 +175,7 @@ final class Commands {
             case Command.Tick _ -> {
                 state.holds.expireDue();
                 state.early.tick();
+                state.bundler.tick();
                 state.overdue.flagSlowCharges();
                 state.book.save();
                 yield new Reply.Status(state.status(awaitsDate()));
@@ -222,6 +223,8 @@ final class Commands {
             case Command.ResumeMove resume -> state.moves.resume(resume);
             case Command.BeginMove begin ->
                 state.lost.inDoubt() || state.lost.holdsBack() ? state.lost.doubts() : state.moves.begin(begin);
+            case Command.Bundle(Move move, byte[] cursor) ->
+                state.moves.sending(move, () -> state.moves.bundle(move, cursor));
             case Command.Pack(Move move, byte[] cursor) ->
                 state.moves.sending(move, () -> state.moves.pack(move, cursor));
             case Command.Expect expect -> state.arrivals.receiving(expect.move(), () -> state.arrivals.expect(expect));

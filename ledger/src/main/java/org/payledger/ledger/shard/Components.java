@@ -28,9 +28,11 @@ import org.payledger.ledger.shard.operations.KeyedNotices;
 import org.payledger.ledger.shard.operations.KeyedOperations;
 import org.payledger.ledger.shard.operations.Operations;
 import org.payledger.ledger.shard.payments.Backfill;
+import org.payledger.ledger.shard.payments.Bundles;
 import org.payledger.ledger.shard.payments.ChargeRows;
 import org.payledger.ledger.shard.payments.EarlyNotices;
 import org.payledger.ledger.shard.payments.KeyReuse;
+import org.payledger.ledger.shard.payments.NoticeBundler;
 import org.payledger.ledger.shard.payments.OldParkedFacts;
 import org.payledger.ledger.shard.payments.OldPayments;
 import org.payledger.ledger.shard.payments.OverduePayments;
@@ -73,6 +75,7 @@ final class Components {
     final OverduePayments overdue;
     final OldParkedFacts oldParked;
     final EarlyNotices early;
+    final NoticeBundler bundler;
     final KeyedNotices keyedNotices;
     final Operations operations;
     final MoveLog moveLog;
@@ -125,14 +128,17 @@ final class Components {
         backfill = new Backfill(store, rules, header, journal, keys, uses, payments);
         backfillWait = new BackfillWait(store, header, lost, number >= genesis.shards());
         reuse = new KeyReuse(store, rules, header, jumps, keys, uses);
-        early = new EarlyNotices(rules, header, ownedSlots, journal, keys, new ParkedNotices(store, header, oldParked),
+        ParkedNotices parked = new ParkedNotices(store, header, oldParked, new Bundles(store, header, ownedSlots));
+        bundler = new NoticeBundler(header, parked, keys);
+        early = new EarlyNotices(rules, header, ownedSlots, journal, keys, parked,
                 oldParked, payments, cases, lost, reuse);
         operations = new Operations(header, book, journal, postings, holds, payments, ownedSlots, lost, resending,
                 early);
         moveLog = new MoveLog(store, header, ownedSlots);
         PassedReservations passed = new PassedReservations(store, rules, header, uses);
-        moves = new Moves(store, header, ownedSlots, book, postings, keys, uses, early, lost, moveLog, passed);
-        arrivals = new Arrivals(store, header, ownedSlots, book, postings, keys, uses, early, lost, moveLog, passed);
+        moves = new Moves(store, header, ownedSlots, book, postings, keys, uses, early, bundler, lost, moveLog, passed);
+        arrivals = new Arrivals(store, header, ownedSlots, book, postings, keys, uses, early, bundler.bundles, lost,
+                moveLog, passed);
         keyed = new KeyedOperations(header, ownedSlots, journal, keys, operations, early, moves, lost, passed);
         keyedNotices = new KeyedNotices(header, journal, keyed, payments, early, cases, oldParked, reuse);
         accounts = new AccountReads(ownedSlots, book, history, holds, lost);

@@ -17,7 +17,6 @@ import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Query;
-import org.payledger.testkit.KnownIssue;
 
 /** A busy tag's slot moves without a long pause for others, and without starting again. The slots go from shard 1 to 3. */
 final class MovePauseTest extends LedgerScript {
@@ -46,7 +45,6 @@ final class MovePauseTest extends LedgerScript {
     }
 
     @Test
-    @KnownIssue(symptom = "rows that pass over in the pause")
     void aSlotsOwnPauseDoesNotGrowWithItsWaitingNotices() {
         each(3000, i -> gateway.notifyByKey(tag + i, Fact.SUCCEEDED));
         assertThat(world.await(moveTheSlot()).rows()).as("rows that pass over in the pause").isLessThan(1100);
@@ -54,9 +52,12 @@ final class MovePauseTest extends LedgerScript {
 
     @Test
     void onlyAFewPagesTravelAtOnceAndNoneHoldsManyNotices() {
+        CompletableFuture<Runnable> copying = holdTheCopy();
+        CompletableFuture<Pause> move = moveTheSlot();
+        Runnable goOn = world.await(copying);
         each(12_000, i -> gateway.notifyByKey(tag + i % 6, new Fact(Fact.Type.REFUND_SUCCEEDED, "r" + i, 1)));
         CompletableFuture<Runnable> held = port.hold(3, isPage(3));
-        CompletableFuture<Pause> move = moveTheSlot();
+        goOn.run();
         Runnable release = world.await(held);
         int before = port.frames[3];
         world.pass(1_000_000);
@@ -70,10 +71,27 @@ final class MovePauseTest extends LedgerScript {
     }
 
     @Test
+    void theNoticesThatComeWhileManyAreCopiedPassOverBeforeThePauseToo() {
+        each(5000, i -> gateway.notifyByKey(tag + i, Fact.SUCCEEDED));
+        CompletableFuture<Runnable> held = port.hold(3, isPage(3));
+        CompletableFuture<Pause> move = moveTheSlot();
+        Runnable release = world.await(held);
+        each(6000, i -> gateway.notifyByKey(tag + i, new Fact(Fact.Type.REFUND_SUCCEEDED, "r", 1)));
+        release.run();
+        assertThat(world.await(move).rows()).isLessThan(1100);
+        assertThat(world.shard(3).status().parkedKeys()).isEqualTo(6000);
+        assertThat(world.shard(1).status().parkedKeys()).isZero();
+    }
+
+    @Test
     void aRefusedPageIsSentAgainByItself() {
+        CompletableFuture<Runnable> copying = holdTheCopy();
+        CompletableFuture<Pause> move = moveTheSlot();
+        Runnable goOn = world.await(copying);
         each(8000, i -> gateway.notifyByKey(tag + i, Fact.SUCCEEDED));
         CompletableFuture<Runnable> refused = port.refuse(3, isPage(7));
-        assertThat(world.await(moveTheSlot()).rows()).isBetween(8000, 8010);
+        goOn.run();
+        assertThat(world.await(move).rows()).isBetween(8000, 8010);
         assertThat(refused).isDone();
         assertThat(world.shard(3).status().parkedKeys()).isEqualTo(8000);
     }
@@ -96,6 +114,12 @@ final class MovePauseTest extends LedgerScript {
 
     private List<Outcome<Recorded>> pay(int count) {
         return each(count, i -> gateway.submit(tag + i, payment(ann, shop, 1, 0)));
+    }
+
+    /** Notices that come during so short a copy pass over in the pause. A target that had no entry yet would have it start again. */
+    private CompletableFuture<Runnable> holdTheCopy() {
+        world.send(3, new Command.Tick());
+        return port.holdReply(1, Query.Reservations.class::isInstance);
     }
 
     private CompletableFuture<Pause> moveTheSlot() {

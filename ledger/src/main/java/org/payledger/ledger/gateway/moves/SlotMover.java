@@ -6,7 +6,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
@@ -34,6 +33,8 @@ public final class SlotMover {
     private static final int PAGES_IN_FLIGHT = 4;
     /** How many pages of late reservations may be copied for each page before them. */
     private static final int CATCH_UP_FACTOR = 10;
+    /** How often it bundles the notices that have come since it last did, at most. */
+    private static final int MORE_PASSES = 8;
     /** A move of so few pages simply starts again after a failure. */
     private static final int FEW_PAGES = 4;
     private static final int MOST_TRIES = 30;
@@ -41,7 +42,7 @@ public final class SlotMover {
 
     /** The two shards as an attempt finds them, before it sends anything. */
     private record Sides(Reply.Doubting target, Reply.Doubting source, boolean isSourceMended, boolean countsPages,
-            boolean ordersLate) {}
+            boolean ordersLate, boolean bundles) {}
 
     private final Calls calls;
     /** When the present attempt began. */
@@ -51,6 +52,7 @@ public final class SlotMover {
     /** How many pages the present attempt has sent, and where those begin of the packed rows that it has not. */
     private int sentPages;
     private byte[] packedFrom = START;
+    private int latePagesLeft;
     private int pausedRows;
     private long pausedMicros;
 
@@ -84,9 +86,8 @@ public final class SlotMover {
      * quorum has lost its beginning, and then the target must not be told that it has everything.
      */
     public CompletableFuture<Boolean> finish(Move move) {
-        return attempt(move, (sides, accept) -> then(copy(move, cursor -> new Query.Reservations(move, cursor)),
-                () -> then(catchUp(move, sides), () -> then(handOver(move, accept),
-                        () -> pages(_ -> relay(move.source(), new Command.EndMove(move)))))));
+        return attempt(move, (sides, accept) -> then(copyAhead(move, sides), () -> then(handOver(move, accept),
+                () -> pages(_ -> relay(move.source(), new Command.EndMove(move))))));
     }
 
     /** Gives the target what it has lost of a move that has ended. The source only answers queries. */
@@ -115,9 +116,10 @@ public final class SlotMover {
         CompletableFuture<Boolean> isMended = Soundness.hasMended(calls, move.source());
         CompletableFuture<Boolean> countsPages = calls.hasVersion6(move.target());
         CompletableFuture<Boolean> ordersLate = calls.hasVersion(move.source(), Calls.VERSION_7);
-        return CompletableFuture.allOf(target, source, isMended, countsPages, ordersLate)
+        CompletableFuture<Boolean> bundles = calls.hasVersion(move.source(), Calls.VERSION_9);
+        return CompletableFuture.allOf(target, source, isMended, countsPages, ordersLate, bundles)
                 .thenApply(_ -> new Sides(target.join(), source.join(), isMended.join(), countsPages.join(),
-                        ordersLate.join()));
+                        ordersLate.join(), bundles.join()));
     }
 
     private CompletableFuture<Boolean> announce(Move move, Sides sides) {
@@ -183,24 +185,49 @@ public final class SlotMover {
                         : completedFuture(true));
     }
 
-    /**
-     * Copies the reservations that were made during the copy, while the source still serves, until less than a page is left for the
-     * pause. If they come about as fast as it copies them, it gives that up.
-     */
-    private CompletableFuture<Boolean> catchUp(Move move, Sides sides) {
-        int most = sentPages + CATCH_UP_FACTOR * sentPages;
-        return !sides.ordersLate
+    /** Copies all that it can while the source still serves. */
+    private CompletableFuture<Boolean> copyAhead(Move move, Sides sides) {
+        CompletableFuture<Boolean> bundled = sides.bundles ? bundle(move) : completedFuture(true);
+        return then(copy(move, cursor -> new Query.Reservations(move, cursor)).thenCombine(bundled, (isOn, _) -> isOn),
+                () -> {
+                    latePagesLeft = CATCH_UP_FACTOR * sentPages;
+                    return sides.ordersLate ? catchUp(move, 0, sides.bundles ? MORE_PASSES : 0) : completedFuture(true);
+                });
+    }
+
+    /** Has the source go once through the waiting notices. */
+    private CompletableFuture<Boolean> bundle(Move move) {
+        return pages(cursor -> relay(move.source(), new Command.Bundle(move, cursor)));
+    }
+
+    /** If many pages have been sent since the source last bundled its notices, many more may have come. */
+    private CompletableFuture<Boolean> catchUp(Move move, int sentBefore, int passes) {
+        return then(copyLate(move), () -> passes == 0 || sentPages - sentBefore <= FEW_PAGES
                 ? completedFuture(true)
-                : pages(cursor -> read(move,
-                        new Query.Reservations(move, cursor.length == 0 ? LateReservations.firstCursor() : cursor))
-                        .thenCompose(reply -> {
-                            if (!(reply instanceof Reply.Parcels page)) return completedFuture(reply);
-                            if (page.parcels().size() < LateReservations.PER_PAGE || sentPages >= most
-                                    || Arrays.equals(cursor, page.cursor()))
-                                return completedFuture(Reply.OK);
-                            packedFrom = page.cursor();
-                            return send(move, page.parcels()).thenApply(_ -> progress(page.cursor()));
-                        }));
+                : then(bundle(move), () -> catchUp(move, sentPages, passes - 1)));
+    }
+
+    /**
+     * Copies the bundles, and the reservations that were made during the copy, until less than a page is left for the pause. If
+     * reservations come about as fast as it copies them, it gives that up.
+     */
+    private CompletableFuture<Boolean> copyLate(Move move) {
+        return pages(_ -> {
+            byte[] cursor = packedFrom.length == 0 ? LateReservations.firstCursor() : packedFrom;
+            return read(move, new Query.Reservations(move, cursor)).thenCompose(reply -> {
+                if (!(reply instanceof Reply.Parcels page)) return completedFuture(reply);
+                latePagesLeft += page.parcels().stream().anyMatch(SlotMover::hasNotices) ? CATCH_UP_FACTOR : -1;
+                boolean isLast = LateReservations.hasReachedThePresent(page.cursor());
+                if ((isLast && page.parcels().size() < LateReservations.PER_PAGE) || latePagesLeft < 0)
+                    return completedFuture(Reply.OK);
+                packedFrom = page.cursor();
+                return send(move, page.parcels()).thenApply(_ -> isLast ? Reply.OK : progress(page.cursor()));
+            });
+        });
+    }
+
+    private static boolean hasNotices(Parcel parcel) {
+        return parcel instanceof Parcel.OfBundle bundle && !bundle.isEmpty();
     }
 
     private CompletableFuture<Boolean> handOver(Move move, Command.Accept accept) {

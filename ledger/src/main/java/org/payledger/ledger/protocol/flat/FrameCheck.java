@@ -129,6 +129,10 @@ public final class FrameCheck {
             case Command.EndBackfill end -> require(end.forcedQuorums() >= 0, "a count");
             case Command.StepBackfill step -> require(step.to().position() >= 0, "a position");
             case Command.BeginMove begin -> move(new Move(begin.from(), begin.to(), 0, begin.target(), 0));
+            case Command.Bundle bundle -> {
+                move(bundle.move());
+                require(bundle.cursor().length == 0 || bundle.cursor().length > Character.BYTES, "a cursor");
+            }
             case Command.Pack pack -> {
                 move(pack.move());
                 require(pack.cursor().length != 1, "a cursor");
@@ -216,6 +220,12 @@ public final class FrameCheck {
             case Parcel.OfNotices notices -> {
                 key(notices.key());
                 arrivals(notices.page());
+            }
+            case Parcel.OfBundle bundle -> {
+                key(bundle.key());
+                require(bundle.part() >= 0, "a part");
+                time(bundle.time());
+                arrivals(bundle.page());
             }
             case Parcel.OfUse use -> key(new KeyHash(use.slot(), new Digest(use.keyHigh(), 0)));
             case Parcel.OfPackedUses packed ->

@@ -18,6 +18,7 @@ import org.payledger.ledger.shard.accounts.Postings;
 import org.payledger.ledger.shard.keys.KeyBook;
 import org.payledger.ledger.shard.keys.KeyUses;
 import org.payledger.ledger.shard.keys.PassedReservations;
+import org.payledger.ledger.shard.payments.Bundles;
 import org.payledger.ledger.shard.payments.EarlyNotices;
 import org.payledger.ledger.shard.state.Header;
 import org.payledger.ledger.shard.state.OwnedSlots;
@@ -40,6 +41,7 @@ public final class Arrivals {
     private final KeyBook keys;
     private final KeyUses uses;
     private final EarlyNotices early;
+    private final Bundles bundles;
     private final MoveRecovery recovery;
     private final MoveLog log;
     private final MilestoneBook milestones;
@@ -49,18 +51,19 @@ public final class Arrivals {
     private final Registers registers;
 
     public Arrivals(Store store, Header header, OwnedSlots ownedSlots, AccountBook book, Postings postings,
-            KeyBook keys, KeyUses uses, EarlyNotices early, MoveRecovery recovery, MoveLog log,
+            KeyBook keys, KeyUses uses, EarlyNotices early, Bundles bundles, MoveRecovery recovery, MoveLog log,
             PassedReservations passed) {
         this.header = header;
         this.ownedSlots = ownedSlots;
         this.keys = keys;
         this.uses = uses;
         this.early = early;
+        this.bundles = bundles;
         this.recovery = recovery;
         this.log = log;
         this.passed = passed;
         milestones = recovery.milestones();
-        intakes = new Intakes(store, ownedSlots, keys, recovery, milestones);
+        intakes = new Intakes(store, ownedSlots, keys, bundles, recovery, milestones);
         inherited = new InheritedGaps(store, header);
         arrived = new Rows<>(store, Table.REGISTERS, Rows.Present.class);
         moving = new MovingHomes(header, ownedSlots, book, postings);
@@ -100,6 +103,7 @@ public final class Arrivals {
                 case Parcel.OfReservation(KeyHash key, KeyReservation reservation) -> keys.adopt(key, reservation);
                 case Parcel.OfParked(KeyHash key, Parked parked) -> early.unpack(key, parked);
                 case Parcel.OfNotices(KeyHash key, ParkedPage page) -> early.unpack(key, page);
+                case Parcel.OfBundle bundle -> bundles.take(bundle);
                 case Parcel.OfUse use -> uses.add(use.slot(), use.keyHigh(), use.period());
                 case Parcel.OfPackedUses filter -> uses.take(filter);
                 case Parcel.OfHome home -> moving.promote(home, move.source());

@@ -15,6 +15,7 @@ import org.payledger.ledger.protocol.Move;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.keys.KeyBook;
 import org.payledger.ledger.shard.keys.ReservationRow;
+import org.payledger.ledger.shard.payments.Bundles;
 import org.payledger.ledger.shard.state.OwnedSlots;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.shard.state.Rows;
@@ -22,7 +23,7 @@ import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
 
 /**
- * What a target has taken in of the moves that are under way, from cluster version 6. It first discards the reservations that it
+ * What a target has taken in of the moves that are under way, from cluster version 6. It first discards the reservations and bundles that it
  * has in their slots, which may be from entries that their source has since lost. Then it counts each driver's pages, since a
  * deposed leader may log the last step without them. A new password may follow a loss, so all of that then starts again.
  */
@@ -42,13 +43,16 @@ public final class Intakes {
     private final Rows<Stored> rows;
     private final OwnedSlots ownedSlots;
     private final KeyBook keys;
+    private final Bundles bundles;
     private final MoveRecovery recovery;
     private final MilestoneBook milestones;
 
-    Intakes(Store store, OwnedSlots ownedSlots, KeyBook keys, MoveRecovery recovery, MilestoneBook milestones) {
+    Intakes(Store store, OwnedSlots ownedSlots, KeyBook keys, Bundles bundles, MoveRecovery recovery,
+            MilestoneBook milestones) {
         rows = new Rows<>(store, Table.REGISTERS, Stored.class);
         this.ownedSlots = ownedSlots;
         this.keys = keys;
+        this.bundles = bundles;
         this.recovery = recovery;
         this.milestones = milestones;
     }
@@ -62,7 +66,9 @@ public final class Intakes {
 
     Reply expect(Move move, byte[] upTo) {
         Intake intake = of(move);
-        byte[] next = intake.discardFrom.length == 0 ? intake.discardFrom : discardSome(move, intake.discardFrom, upTo);
+        byte[] next = intake.discardFrom.length == 0 || bundles.discardSome(move)
+                ? intake.discardFrom
+                : discardSome(move, intake.discardFrom, upTo);
         if (next.length > 0) {
             save(move, new Intake(move, next, List.of()));
             return new Reply.More(next);

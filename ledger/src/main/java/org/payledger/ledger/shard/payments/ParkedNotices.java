@@ -2,6 +2,7 @@ package org.payledger.ledger.shard.payments;
 
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -43,6 +44,7 @@ public final class ParkedNotices {
             boolean disputed) {}
 
     final WaitedFailures failures;
+    final Bundles bundles;
 
     private final Rows<Queue> queues;
     private final Rows<Notice> notices;
@@ -52,7 +54,7 @@ public final class ParkedNotices {
     private final OldParkedFacts old;
     private final MessageDigest sha256 = Hashes.sha256();
 
-    public ParkedNotices(Store store, Header header, OldParkedFacts old) {
+    public ParkedNotices(Store store, Header header, OldParkedFacts old, Bundles bundles) {
         queues = new Rows<>(store, Table.NOTICES, Queue.class);
         notices = new Rows<>(store, Table.NOTICES, Notice.class);
         seen = new Rows<>(store, Table.NOTICES, Rows.Present.class);
@@ -60,11 +62,13 @@ public final class ParkedNotices {
         failures = new WaitedFailures(store);
         this.header = header;
         this.old = old;
+        this.bundles = bundles;
     }
 
-    /** For a command: it first takes over whatever an earlier release parked under the key. */
+    /** For a command: it first takes over the key's bundle, and whatever an earlier release parked under it. */
     @Nullable
     Queue open(KeyHash key) {
+        bundles.open(key).forEach(page -> add(key, page, 0));
         if (header.parkedKeys == 0) return null;
         Parked parked = old.take(key);
         if (parked != null) add(key, pageOf(parked), 0);
@@ -76,6 +80,20 @@ public final class ParkedNotices {
         List<KeyHash> keys = old.firstKeys(KEYS_PER_PAGE);
         keys.forEach(this::open);
         return !keys.isEmpty();
+    }
+
+    /** Opens some of the bundles that have arrived in some slots. Returns whether it found any. */
+    boolean openBundles(int fromSlot, int toSlot) {
+        List<KeyHash> keys = bundles.arrived(fromSlot, toSlot);
+        keys.forEach(this::open);
+        return !keys.isEmpty();
+    }
+
+    /** Turns all of a key's notices into a bundle. */
+    void bundle(KeyHash key, Queue queue) {
+        List<ParkedPage> pages = new ArrayList<>();
+        drain(key, queue, pages::add);
+        bundles.make(key, pages);
     }
 
     static ParkedPage pageOf(Parked parked) {
