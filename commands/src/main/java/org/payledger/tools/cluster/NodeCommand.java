@@ -82,6 +82,8 @@ public final class NodeCommand implements Callable<Integer> {
         if (joining != null) joining.join(directory, joinsOnly, spec.commandLine().getOut()::println);
         if (pod != null) pod.prepare(directory, spec.commandLine().getOut()::println);
         if (joinsOnly) return 0;
+        // TLS passes its key through key stores that have no password and never leave memory, so stretching one only costs time.
+        System.setProperty("keystore.pkcs12.keyPbeIterationCount", "1");
         Thread.setDefaultUncaughtExceptionHandler(
                 (thread, failure) -> LoggerFactory.getLogger(Server.class).error("Thread {} failed", thread.getName(),
                         failure));

@@ -1,7 +1,6 @@
 package org.payledger.server.process;
 
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
@@ -25,8 +24,7 @@ record Certificates(@Nullable Tls peers, @Nullable SslContext clients, Certifica
         PemKeys.requirePair(key, Disk.read(key), certificate, Disk.read(certificate));
         try {
             return new Certificates(Tls.load(authority, certificate, key),
-                    SslContextBuilder.forServer(certificate.toFile(), key.toFile()).protocols("TLSv1.3", "TLSv1.2")
-                            .build(),
+                    Tls.forCallers(certificate, key),
                     CertificateExpiry.of(authority, certificate));
         } catch (IllegalArgumentException | CertificateException e) {
             throw new IOException("tls needs PEM certificates and an unencrypted key: " + e.getMessage(), e);
