@@ -99,6 +99,9 @@ public interface DurableStore extends Store, AutoCloseable {
     /** Whether a large table is still being read into memory, so that its rows come from disk. Any thread may ask. */
     boolean isLoading();
 
+    /** Has that go on at the owner's priority. Until then it gets only the time that is spare. */
+    void hurryLoading();
+
     /** Whether new work should be refused, because merges are far behind. Any thread may ask. */
     boolean congested();
 

@@ -164,6 +164,10 @@ final class Forest {
             replace(tree, whole);
     }
 
+    void hurryLoading() {
+        upkeep.loads.setHurried(true);
+    }
+
     /** Whether workers are still reading a table into memory. Any thread may ask. */
     boolean isLoading() {
         return Arrays.stream(trees).map(tree -> tree.load).anyMatch(load -> load != null && load.isReading());
