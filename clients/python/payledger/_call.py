@@ -43,6 +43,10 @@ class Call:
         self.rejected_by: tuple[str, ...] = ()
         self._problem: Problem | None = None
 
+    @property
+    def is_look_up(self) -> bool:
+        return self._absent is not None
+
     def target(self) -> int:
         return key_target(self._target) if isinstance(self._target, str) else self._target
 

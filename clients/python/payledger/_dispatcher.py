@@ -1,6 +1,7 @@
 import asyncio
 import random
 from collections.abc import Callable
+from itertools import zip_longest
 from time import monotonic
 from typing import Any
 
@@ -42,8 +43,9 @@ class Dispatcher:
         self._pending = Pending()
         # Each settled call earns a resend, so a cluster that falls behind is not given ever more copies of its backlog.
         self._saved_resends = _MOST_SAVED_RESENDS
-        # The retries that wait for that budget, in order.
-        self._retries: dict[Call, None] = {}
+        # The retries that wait for that budget, in order, by whether they are look-ups. The two kinds take turns, so
+        # that no payment waits behind a backlog of reads.
+        self._retries: tuple[dict[Call, None], dict[Call, None]] = {}, {}
         self._ticker: asyncio.Task[None] | None = None
         self._idle_ticks = 0
         self._gateways = Gateways()
@@ -77,7 +79,7 @@ class Dispatcher:
         finally:
             self._pending.remove(call, group)
             if call.failures:
-                self._retries.pop(call, None)
+                self._retries[call.is_look_up].pop(call, None)
 
     async def close(self) -> None:
         if self._ticker and self._ticker.cancel():
@@ -120,10 +122,10 @@ class Dispatcher:
     def _retry(self, call: Call) -> None:
         if call.outcome.done():
             return
-        if not self._retries and self._spend_resend():
+        if not any(self._retries) and self._spend_resend():
             self._send(call)
         else:
-            self._retries[call] = None
+            self._retries[call.is_look_up][call] = None
 
     def _spend_resend(self) -> bool:
         if not self._saved_resends:
@@ -202,10 +204,10 @@ class Dispatcher:
         self._review()
         self._review_gateways()
         self._saved_resends = min(_MOST_SAVED_RESENDS, self._saved_resends + _RESENDS_EARNED_IN_TICK)
-        for call in list(self._retries):
+        for call in [call for pair in zip_longest(*self._retries) for call in pair if call]:
             if not self._spend_resend():
                 break
-            del self._retries[call]
+            del self._retries[call.is_look_up][call]
             self._send(call)
         for link in self._links.all:
             if self._in_use and not link.is_well:

@@ -26,6 +26,7 @@ class FakeNode:
         self.slots: list[dict[str, int]] = []
         self.routes: dict[str, Any] = {}
         self.pages: dict[str, Answer] = {}
+        self.look_up: Answer | None = None
         # None leaves the call unanswered.
         self.script: Callable[[str], Answer | None] = applied
         # An answer to each whole request. It asks for a rest of a minute.
@@ -55,6 +56,8 @@ class FakeNode:
         answer: Answer | None = {"status": 200, "body": {"slots": self.slots, **self.routes}}
         if call["path"] in self.pages:
             answer = {"status": 200, "body": self.pages[call["path"]]}
+        if self.look_up and call["path"].startswith("/v1/accounts/"):
+            answer = self.look_up
         if "key" in call:
             self.keys.append(call["key"])
             answer = self.script(call["key"])

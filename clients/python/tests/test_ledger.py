@@ -10,7 +10,7 @@ from payledger import Ledger, Problem, Unknown, or_raise, tagged_key
 from payledger._routing import key_target
 from payledger.documents import NewPayment, NewTransfer
 
-from .fake_node import FakeNode, applied, failed
+from .fake_node import Answer, FakeNode, applied, failed
 
 PAYMENT = NewPayment(customer="ann", merchant="shop", amount=1, fee=0, currency="USD")
 
@@ -126,6 +126,24 @@ class LedgerTest(unittest.IsolatedAsyncioTestCase):
         self.assertLessEqual(len(self.node.keys), 8000 + 10_050 + 1000 * (time.monotonic() - start))
         self.node.script = applied
         await paid
+
+    async def test_a_payments_retry_does_not_wait_behind_those_of_look_ups(self) -> None:
+        ledger = self.client(self.node)
+        self.node.look_up = failed(429, "overloaded")
+        look_ups = asyncio.gather(*(ledger.account(f"a{i}") for i in range(15_000)))
+        while ledger.resends < 10_500:
+            await asyncio.sleep(0.01)
+        resends_at: list[int] = []
+
+        def refuse_once(key: str) -> Answer:
+            resends_at.append(ledger.resends)
+            return applied(key) if len(resends_at) > 1 else failed(429, "overloaded")
+
+        self.node.script = refuse_once
+        or_raise(await ledger.pay_for_id("k", PAYMENT))
+        self.node.look_up = failed(404, "account_not_found")
+        await look_ups
+        self.assertLess(resends_at[1] - resends_at[0], 5000)
 
     async def test_calls_follow_a_name_whose_addresses_change(self) -> None:
         old, kept, added = nodes = self.node, FakeNode(), FakeNode()

@@ -1,4 +1,5 @@
 import type { Call } from './call.js';
+import { Retries } from './retries.js';
 
 const GROUP_MS = 10;
 /** The longest wait that Node's timers take, less what rounding to a group adds. */
@@ -11,8 +12,7 @@ export interface Deadline {
 /** The calls that have not ended. Those whose deadlines fall together share a timer, which alone keeps the process alive. */
 export class Pending {
   count = 0;
-  /** Those that wait for their turn to be sent again. */
-  readonly retries = new Set<Call>();
+  readonly retries = new Retries();
   readonly #groups = new Map<number, Deadline & { calls: Call[] }>();
 
   add(call: Call): Deadline {

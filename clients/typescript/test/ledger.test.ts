@@ -122,6 +122,24 @@ test('a node that turns everything away gets bounded resends, and then every cal
   await paid;
 });
 
+test("a payment's retry does not wait behind those of look-ups", async (t) => {
+  const node = await FakeNode.start(t);
+  let reads = 0;
+  node.script = () => {
+    reads++;
+    return failed(429, 'overloaded');
+  };
+  const ledger = new Ledger({ urls: [node.url], ...PATIENT });
+  const lookUps = Promise.all(Array.from({ length: 15_000 }, (_, i) => ledger.account(`a${i}`)));
+  while (reads < 25_000) await sleep(10);
+  const resendsAt: number[] = [];
+  node.script = (key) => (key && resendsAt.push(ledger.resends) > 1 ? applied(key) : failed(429, 'overloaded'));
+  orThrow(await ledger.payForId('k', PAYMENT));
+  node.script = () => failed(404, 'account_not_found');
+  await lookUps;
+  assert.ok(Math.max(...resendsAt) - Math.min(...resendsAt) < 5000, `${resendsAt}`);
+});
+
 test('calls follow a name whose addresses change', { timeout: 60_000 }, async (t) => {
   const old = await FakeNode.start(t);
   const port = Number(new URL(old.url).port);

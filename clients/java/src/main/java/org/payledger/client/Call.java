@@ -31,6 +31,7 @@ final class Call<T> {
     private static final long COLLECT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     final long deadlineNanos;
+    final boolean isLookUp;
     private final Transport transport;
     private final Duration timeout;
     private final Shape<T> shape;
@@ -44,8 +45,13 @@ final class Call<T> {
     private int unsettledAttempts;
     private Set<URI> rejectedBy = Set.of();
 
-    /** @param whenEnded runs once, before the caller's callbacks, or when the caller cancels */
     Call(Transport transport, Duration timeout, Shape<T> shape, Runnable whenEnded) {
+        this(transport, timeout, shape, whenEnded, false);
+    }
+
+    /** @param whenEnded runs once, before the caller's callbacks, or when the caller cancels */
+    Call(Transport transport, Duration timeout, Shape<T> shape, Runnable whenEnded, boolean isLookUp) {
+        this.isLookUp = isLookUp;
         this.transport = transport;
         this.timeout = timeout;
         this.shape = shape;

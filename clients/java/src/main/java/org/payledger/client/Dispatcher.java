@@ -78,7 +78,8 @@ final class Dispatcher {
     /** Reads one thing that has an id. The path is escaped as for a URL, and so needs no escaping in JSON. */
     <T> Call<T> lookUp(String path, IntSupplier target, Duration timeout, Shape<T> shape) {
         boolean admitted = pendingLookUps.admit();
-        Call<T> call = new Call<>(transport, timeout, shape, admitted ? pendingLookUps.end : () -> {});
+        Call<T> call = new Call<>(transport, timeout, shape, admitted ? pendingLookUps.end : () -> {},
+                /* isLookUp= */ true);
         if (admitted) new LookUp(call, target, path).send();
         else
             call.giveUp(tooMany(pendingLookUps));

@@ -23,9 +23,13 @@ final class Resends {
     private final Surroundings surroundings;
     private final LongAdder made = new LongAdder();
     private final LongAdder settled = new LongAdder();
-    /** These two take turns, so that the calls of a shard that is down do not keep all others from a second try. */
-    private final Deque<Retry> firstRetries = new ArrayDeque<>();
-    private final Deque<Retry> laterRetries = new ArrayDeque<>();
+    /**
+     * First retries and later ones, of look-ups and of other calls. The four take turns, so that the calls of a shard that is down do
+     * not keep all others from a second try, and no payment waits behind a backlog of reads.
+     */
+    private final List<Deque<Retry>> lines = List.of(new ArrayDeque<>(), new ArrayDeque<>(), new ArrayDeque<>(),
+            new ArrayDeque<>());
+    private int turn;
     private double saved = MOST_SAVED;
     private long earnedNanos;
 
@@ -61,7 +65,7 @@ final class Resends {
         synchronized (this) {
             if (anyWaits() || available() == 0) {
                 if (!anyWaits()) surroundings.after(TURN, this::release);
-                (call.unsettledAttempts() > 1 ? laterRetries : firstRetries).add(new Retry(call, send));
+                lines.get((call.isLookUp ? 2 : 0) + (call.unsettledAttempts() > 1 ? 1 : 0)).add(new Retry(call, send));
                 return;
             }
             spend(1);
@@ -70,15 +74,18 @@ final class Resends {
     }
 
     private boolean anyWaits() {
-        return !firstRetries.isEmpty() || !laterRetries.isEmpty();
+        for (Deque<Retry> line : lines) {
+            if (!line.isEmpty()) return true;
+        }
+        return false;
     }
 
     private void release() {
         List<Retry> due = new ArrayList<>();
         synchronized (this) {
             int most = available();
-            for (long turn = made(); due.size() < most && anyWaits(); turn++) {
-                Retry retry = (turn % 2 == 0 ? firstRetries : laterRetries).poll();
+            for (; due.size() < most && anyWaits(); turn = (turn + 1) % lines.size()) {
+                Retry retry = lines.get(turn).poll();
                 if (retry != null && !retry.call().hasEnded()) due.add(retry);
             }
             spend(due.size());

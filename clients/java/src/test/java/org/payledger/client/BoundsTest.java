@@ -132,6 +132,22 @@ class BoundsTest {
     }
 
     @Test
+    void aWritesRetryDoesNotWaitBehindThoseOfLookUps() {
+        Duration minute = Duration.ofMinutes(1);
+        var transport = new Transport(List.of(node.url()), new RealSurroundings(false, null, minute), minute);
+        Resends resends = transport.resends();
+        // In debt for days, so that nothing leaves until all are in line.
+        resends.spend(1 << 30);
+        var lookUps = new AtomicInteger();
+        for (int i = 0; i < 1_000; i++)
+            resends.retry(new Call<>(transport, minute, Shape.ANY, () -> {}, true), lookUps::incrementAndGet);
+        var before = new CompletableFuture<Integer>();
+        resends.retry(new Call<>(transport, minute, Shape.ID, () -> {}), () -> before.complete(lookUps.get()));
+        resends.earn(1 << 30);
+        assertThat(before.join()).isLessThan(2);
+    }
+
+    @Test
     void aBacklogWaitsOutRefusalsAndThenGoesOldestFirst() throws InterruptedException {
         LedgerClient client = streamingClient();
         node.script = line -> failed(503, "unavailable");
