@@ -27,6 +27,9 @@ public final class Frames {
     public static final int FULL_PAGE_BYTES = 512 << 10;
 
     private static final int VERSION = 1;
+    private static final int HEADER_BYTES = 1 + Long.BYTES;
+    private static final int SMALL_BYTES = 128;
+    private static final int GET_REGISTER = Codec.tagOf(Query.GetRegister.class);
 
     private Frames() {}
 
@@ -59,6 +62,25 @@ public final class Frames {
             return most;
         } catch (MalformedException _) {
             return Traits.Freshness.TODAY;
+        }
+    }
+
+    /** Whether a frame has only a few queries, of which the first reads a register. */
+    public static boolean isSmallReadOfRegister(byte[] frame) {
+        return frame.length > HEADER_BYTES && frame.length <= SMALL_BYTES
+                && Byte.toUnsignedInt(frame[HEADER_BYTES]) == GET_REGISTER;
+    }
+
+    /** Whether a frame of queries has a part of a sweep, which finishes reads that have been admitted. It decodes the frame. */
+    public static boolean hasSweep(byte[] frame) {
+        try {
+            Decoder in = new Decoder(frame);
+            for (open(in); in.hasMore();) {
+                if (QUERIES.read(in) instanceof Query.SharesOf) return true;
+            }
+            return false;
+        } catch (MalformedException _) {
+            return false;
         }
     }
 

@@ -218,7 +218,9 @@ final class Revocations {
         waiting.removeIf(waiters -> waiters.confirmed.isDone());
         if (wanted) wantedAt = now();
         wanted = false;
-        if (!waiting.isEmpty() || (!isIdle() && !isWithin(askedAt, RENEW_MILLIS))) {
+        // Shards that are only behind must not get ever more reads, so each unanswered one puts the next off by a tick.
+        long retryMillis = Math.min(RENEW_MILLIS, (reads - lastAnswered - 1) * TICK_MILLIS);
+        if (waiting.isEmpty() ? !isIdle() && !isWithin(askedAt, RENEW_MILLIS) : !isWithin(askedAt, retryMillis)) {
             read();
         } else if (isIdle() && !isWithin(glancedAt, GLANCE_MILLIS)) {
             glancedAt = now();

@@ -9,6 +9,8 @@ import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -48,7 +50,10 @@ import org.payledger.server.host.verification.DigestPeers;
 import org.payledger.simulator.Simulation;
 import org.payledger.storage.Storage;
 
-/** A malformed frame fails only its caller. Had it reached the log or escaped a read, it would stop the replica. */
+/**
+ * A malformed frame fails only its caller. Had it reached the log or escaped a read, it would stop the replica. And a leader that is
+ * behind still answers the reads that other work depends on.
+ */
 class ShardHostTest {
     private static final int FIRST_TAG = 1 + Long.BYTES;
 
@@ -60,6 +65,10 @@ class ShardHostTest {
     private int clusterVersion = RuleVersion.LATEST.number();
     private int logged;
     private int jobs;
+    private Duration entryTime = Duration.ZERO;
+    /** What passes with each reading of the clock, as if the work between two took time. */
+    private Duration readingTime = Duration.ZERO;
+    private long aheadNanos;
 
     ShardHostTest(@TempDir Path directory) throws IOException {
         state = new ShardState(storage, loop, directory,
@@ -137,10 +146,55 @@ class ShardHostTest {
         assertThat(jobs).isBetween(1, 10);
     }
 
+    @Test
+    void aReadOfARegisterGoesBeforeTheReadsThatWait() {
+        byte[] status = frame(Frames.QUERIES, new Query.Status());
+        var before = simulation.await(loop, Duration.ofSeconds(1), () -> {
+            var waiting = IntStream.range(0, 1000).mapToObj(_ -> start(host, Access.READ, status)).toList();
+            return start(host, Access.READ, frame(Frames.QUERIES, new Query.GetRegister("revoked_api_keys")))
+                    .thenApply(_ -> waiting.stream().filter(CompletableFuture::isDone).count());
+        });
+        assertThat(before).isZero();
+    }
+
+    /** Only two rounds of 256 frames have a place behind the first entry. */
+    @Test
+    void aReadThatHasItsPlaceAndASweepAreAnsweredThoughOthersThatWaitedAsLongAreDropped() {
+        List<byte[]> reads = new ArrayList<>(Collections.nCopies(1000, frame(Frames.QUERIES, new Query.Status())));
+        reads.add(frame(Frames.QUERIES, new Query.SharesOf(List.of("shop"))));
+        List<Object> answers = readBesideWrites(Duration.ofMillis(1800), 1, reads);
+        assertThat(answers.getFirst()).isInstanceOf(Reply.Status.class);
+        assertThat(answers.get(999)).isEqualTo(Caller.Refusal.OVERLOADED);
+        assertThat(answers.getLast()).isInstanceOf(Reply.Shares.class);
+    }
+
+    @Test
+    void readsKeepTheirShareOfALeaderWhoseEntriesTakeLong() {
+        readingTime = Duration.ofNanos(250_000);
+        List<byte[]> reads = Collections.nCopies(200, frame(Frames.QUERIES, new Query.Status()));
+        assertThat(readBesideWrites(Duration.ofMillis(400), 30, reads)).hasOnlyElementsOfType(Reply.Status.class);
+    }
+
+    /** Sends reads just after the first of some writes, which are 100 ms apart. */
+    private List<Object> readBesideWrites(Duration eachEntry, int writes, List<byte[]> reads) {
+        byte[] tick = frame(Frames.COMMANDS, new Command.Tick());
+        submit(Access.FINISH, tick);
+        entryTime = eachEntry;
+        for (int millis = 0; millis < 100 * writes; millis += 100)
+            loop.schedule(Duration.ofMillis(millis).toNanos(), () -> start(host, Access.FINISH, tick));
+        simulation.scheduler().runFor(Duration.ofMillis(50));
+        return simulation.await(loop, Duration.ofSeconds(5),
+                () -> Futures.all(reads, frame -> start(host, Access.READ, frame)));
+    }
+
     /** Counts the jobs that go to workers. */
     private <T> T watched(Class<T> type, T real) {
         return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[]{type}, (_, method, given) -> {
             if (method.getName().equals("offload")) jobs++;
+            if (method.getName().equals("nanoTime")) {
+                aheadNanos += readingTime.toNanos();
+                return (Long) method.invoke(real, given) + aheadNanos;
+            }
             return method.invoke(real, given);
         }));
     }
@@ -196,7 +250,7 @@ class ShardHostTest {
         }
     }
 
-    /** Commits and applies each entry at once. */
+    /** Commits and applies each entry at once, or after {@link #entryTime}. */
     private final class LoneLeader implements Replica<List<Caller>> {
         private final StateMachine<List<Caller>> machine;
 
@@ -206,8 +260,14 @@ class ShardHostTest {
 
         @Override
         public boolean append(byte[] entry, List<Caller> callers) {
-            machine.apply(++logged, ByteBuffer.wrap(entry), callers);
-            machine.reached(logged);
+            int index = ++logged;
+            Runnable apply = () -> {
+                machine.apply(index, ByteBuffer.wrap(entry), callers);
+                machine.reached(index);
+            };
+            if (entryTime.isZero()) apply.run();
+            else
+                loop.schedule(entryTime.toNanos(), apply);
             return true;
         }
 
