@@ -7,6 +7,7 @@ import org.payledger.ledger.gateway.calls.ShardPort;
 import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Frames;
+import org.payledger.ledger.protocol.Query;
 
 /** A port that keeps one chosen frame back, so that a test can decide what happens before it arrives. */
 final class HoldingPort implements ShardPort {
@@ -14,6 +15,11 @@ final class HoldingPort implements ShardPort {
     final int[] frames = new int[4];
     /** The last request for a sweeper. */
     byte[] delegated = {};
+    /** How many accounts shard 2 has been asked about in sweeps. */
+    int swept;
+    /** A shard that fails every frame, as one that has had no leader for a while does. */
+    int silent = -1;
+    boolean sweepsAlone;
 
     private final ShardPort port;
     private Predicate<Object> wanted = _ -> false;
@@ -56,6 +62,8 @@ final class HoldingPort implements ShardPort {
         Decoder in = new Decoder(frame);
         Frames.open(in);
         Object first = access == Access.READ ? Frames.QUERIES.read(in) : Frames.COMMANDS.read(in);
+        if (shard == 2 && first instanceof Query.SharesOf(var accounts)) swept += accounts.size();
+        if (shard == silent) return CompletableFuture.failedFuture(Unavailable.ofSilent(shard));
         if (first instanceof Command.Dated dated) first = dated.command();
         if (held.isDone() || shard != wantedShard || !wanted.test(first)) return port.send(shard, access, frame);
         CompletableFuture<Boolean> released = new CompletableFuture<>();
@@ -77,7 +85,7 @@ final class HoldingPort implements ShardPort {
 
     @Override
     public int sharedFromParts() {
-        return port.sharedFromParts();
+        return sweepsAlone ? Integer.MAX_VALUE : port.sharedFromParts();
     }
 
     @Override

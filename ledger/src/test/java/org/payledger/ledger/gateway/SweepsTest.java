@@ -3,6 +3,7 @@ package org.payledger.ledger.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -105,6 +106,50 @@ final class SweepsTest extends LedgerScript {
     }
 
     @Test
+    void aShardThatRefusesItsPartIsAskedAgainAlone() {
+        makeWide();
+        port.refuse(3, Query.SharesOf.class::isInstance);
+        Arrays.fill(port.frames, 0);
+        assertThat(world.await(read(shop))).isEqualTo(100);
+        assertThat(port.frames).containsExactly(1, 1, 1, 2);
+    }
+
+    @Test
+    void whileAShardIsSilentTheRetriesOfItsAccountsAskTheOthersOnlyOneAtATime() {
+        Gateway alone = sweepingAlone();
+        makeWide();
+        String cafe = merchant(1);
+        applied(payment(two, cafe, 7, 0));
+        port.silent = 3;
+        assertThatThrownBy(() -> world.await(read(alone, shop))).hasMessageContaining("shard 3");
+        port.swept = 0;
+        List<CompletableFuture<Long>> retries = Stream.generate(() -> read(alone, shop)).limit(50).toList();
+        assertThat(world.await(read(alone, cafe))).isEqualTo(7);
+        world.pass(100_000);
+        assertThat(retries).allMatch(CompletableFuture::isCompletedExceptionally);
+        assertThat(port.swept).as("one retry, and the other account").isEqualTo(2);
+        port.silent = -1;
+        assertThat(world.await(read(alone, shop))).isEqualTo(100);
+    }
+
+    @Test
+    void readsThatWaitShareATurnThatSeesAllThatWasPaidBeforeTheLastOfThem() {
+        Gateway alone = sweepingAlone();
+        applied(payment(three, shop, 100, 0));
+        CompletableFuture<Runnable> part = port.hold(3, Query.SharesOf.class::isInstance);
+        List<CompletableFuture<Long>> first = Stream.generate(() -> read(alone, shop)).limit(300).toList();
+        Runnable release = world.await(part);
+        applied(payment(customer(0, 20), shop, 20, 0));
+        applied(payment(two, shop, 3, 0));
+        CompletableFuture<Long> last = read(alone, shop);
+        world.pass(50_000);
+        assertThat(last).as("it waits for a place").isNotDone();
+        release.run();
+        assertThat(world.await(last)).isEqualTo(123);
+        assertThat(first).allMatch(read -> world.await(read) >= 100);
+    }
+
+    @Test
     void aFullGatewayRefusesReadsAtOnceUntilItHasAnsweredSome() {
         applied(payment(three, shop, 100, 0));
         var gateway = new Gateway(port, LedgerRules.defaults(1), () -> SlotMap.even(4));
@@ -175,7 +220,16 @@ final class SweepsTest extends LedgerScript {
         return world.await(read);
     }
 
+    private Gateway sweepingAlone() {
+        port.sweepsAlone = true;
+        return new Gateway(port, LedgerRules.defaults(1), () -> SlotMap.even(4));
+    }
+
     private CompletableFuture<Long> read(String id) {
-        return gateway.account(id).thenApply(view -> view.orElseThrow().balance().longValueExact());
+        return read(gateway, id);
+    }
+
+    private static CompletableFuture<Long> read(Gateway through, String id) {
+        return through.account(id).thenApply(view -> view.orElseThrow().balance().longValueExact());
     }
 }

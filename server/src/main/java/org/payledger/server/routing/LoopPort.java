@@ -17,6 +17,7 @@ final class LoopPort implements ShardPort {
     private final FrameSender frames;
     private final Network network;
     private final Routing.Chart chart;
+    private final SweepSender sweeps;
     private final Queue<Runnable> gathered = new ArrayDeque<>();
     private final Runnable dispatch = this::dispatch;
     private boolean dispatchDue;
@@ -27,6 +28,7 @@ final class LoopPort implements ShardPort {
         this.frames = frames;
         this.network = network;
         this.chart = chart;
+        sweeps = new SweepSender(network, loop);
     }
 
     @Override
@@ -61,7 +63,7 @@ final class LoopPort implements ShardPort {
 
     @Override
     public CompletableFuture<byte[]> delegate(int slot, byte[] request) {
-        return SweepSender.send(network, loop, chart.layout().sweepers(slot, loop.wallMicros()), request);
+        return sweeps.send(chart.layout().sweepers(slot, loop.wallMicros()), request);
     }
 
     @Override

@@ -2,7 +2,9 @@ package org.payledger.server.routing;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.payledger.codec.Codec;
@@ -15,12 +17,16 @@ import org.payledger.net.Service;
 import org.payledger.runtime.Loop;
 
 /**
- * Sends one read to the node whose turn it is to sweep. If that fails or is late, the next is asked as well, and the first
- * answer counts. No node is remembered as down, since its turn soon ends.
+ * Sends one loop's reads to the node whose turn it is to sweep. If that cannot be reached, the next is asked. No node is
+ * remembered as down, since its turn soon ends.
+ *
+ * <p>A read that is only late may be <b>hedged</b>: the next node is asked as well, and the first answer counts. That helps if a
+ * node has stopped, but doubles the work if the shards are behind. So one read is hedged at a time, and more only for as long as
+ * hedges are answered promptly.
  */
 final class SweepSender {
-    /** The node that sweeps gives up first, and says why. */
-    private static final long TIMEOUT_MILLIS = Replicas.DEADLINE_MILLIS + 500;
+    /** The node that sweeps gives up first, and says why. It may ask a shard again for two seconds. */
+    private static final long TIMEOUT_MILLIS = Replicas.DEADLINE_MILLIS + 2_500;
     private static final long LATE_NANOS = MILLISECONDS.toNanos(300);
     private static final Codec<Answer> ANSWERS = Codec.of(Answer.class);
 
@@ -34,18 +40,14 @@ final class SweepSender {
 
     private final Network network;
     private final Loop loop;
-    private final List<Integer> nodes;
-    private final byte[] request;
-    private final CompletableFuture<byte[]> reply = new CompletableFuture<>();
-    private Loop.Timer late = () -> {};
-    private int asked;
-    private int failed;
+    /** The late reads that wait to be hedged, oldest first. */
+    private final SequencedSet<Read> late = new LinkedHashSet<>();
+    private int hedged;
+    private int mostHedged = 1;
 
-    private SweepSender(Network network, Loop loop, List<Integer> nodes, byte[] request) {
+    SweepSender(Network network, Loop loop) {
         this.network = network;
         this.loop = loop;
-        this.nodes = nodes;
-        this.request = request;
     }
 
     /** Starts to sweep for other nodes. */
@@ -58,34 +60,91 @@ final class SweepSender {
     }
 
     /** Fails only with {@link Unavailable}, and never inline. */
-    static CompletableFuture<byte[]> send(Network network, Loop loop, List<Integer> nodes, byte[] request) {
-        var sender = new SweepSender(network, loop, nodes, request);
-        sender.askNext();
-        return sender.reply;
+    CompletableFuture<byte[]> send(List<Integer> nodes, byte[] request) {
+        var read = new Read(nodes, request);
+        read.askNext();
+        return read.reply;
     }
 
-    private void askNext() {
-        if (reply.isDone() || asked == nodes.size()) return;
-        late.cancel();
-        late = loop.schedule(LATE_NANOS, this::askNext);
-        network.call(nodes.get(asked++), Service.SWEEP, Lane.ROUTED, request, TIMEOUT_MILLIS)
-                .whenComplete((answer, failure) -> {
-                    if (failure == null) {
-                        finish(ANSWERS.decode(answer));
-                    } else if (++failed == nodes.size()) {
-                        finish(new Answer.Failed("the nodes that read this account do not answer",
-                                CallFailed.is(failure, CallFailed.Reason.QUEUE_FULL)));
-                    } else {
-                        askNext();
-                    }
-                });
+    private void hedgeSome() {
+        while (hedged < mostHedged && !late.isEmpty()) {
+            Read read = late.getFirst();
+            read.isHedged = true;
+            hedged++;
+            read.askNext();
+        }
+        if (hedged == 0) mostHedged = 1;
     }
 
-    private void finish(Answer answer) {
-        late.cancel();
-        switch (answer) {
-            case Answer.Done(byte[] bytes) -> reply.complete(bytes);
-            case Answer.Failed(String why, boolean full) -> reply.completeExceptionally(new Unavailable(why, full));
+    /** One read, over all the nodes that it asks. */
+    private final class Read {
+        private final List<Integer> nodes;
+        private final byte[] request;
+        private final CompletableFuture<byte[]> reply = new CompletableFuture<>();
+        private Loop.Timer timer = () -> {};
+        private int asked;
+        private int failed;
+        private boolean isHedged;
+
+        Read(List<Integer> nodes, byte[] request) {
+            this.nodes = nodes;
+            this.request = request;
+        }
+
+        void askNext() {
+            stopWaiting();
+            if (asked == nodes.size()) return;
+            int node = nodes.get(asked++);
+            if (asked < nodes.size()) timer = loop.schedule(LATE_NANOS, this::turnLate);
+            boolean isHedge = isHedged;
+            long askedNanos = loop.nanoTime();
+            network.call(node, Service.SWEEP, Lane.ROUTED, request, TIMEOUT_MILLIS).whenComplete((bytes, failure) -> {
+                if (reply.isDone()) return;
+                if (failure == null) {
+                    Answer answer = ANSWERS.decode(bytes);
+                    finish(answer,
+                            isHedge && answer instanceof Answer.Done && loop.nanoTime() - askedNanos < LATE_NANOS);
+                } else {
+                    fail(failure);
+                }
+            });
+        }
+
+        private void turnLate() {
+            if (isHedged) {
+                askNext();
+            } else {
+                late.add(this);
+                hedgeSome();
+            }
+        }
+
+        /** A node that has had all its time may still be at work on the read, so no other takes its place. */
+        private void fail(Throwable failure) {
+            failed++;
+            if (!CallFailed.is(failure, CallFailed.Reason.TIMED_OUT)) askNext();
+            if (failed < asked) return;
+            finish(new Answer.Failed("the nodes that read this account do not answer",
+                    CallFailed.is(failure, CallFailed.Reason.QUEUE_FULL)), false);
+        }
+
+        private void finish(Answer answer, boolean hedgeHelped) {
+            stopWaiting();
+            if (isHedged) {
+                hedged--;
+                mostHedged = hedgeHelped ? mostHedged + 1 : 1;
+                hedgeSome();
+            }
+            switch (answer) {
+                case Answer.Done(byte[] bytes) -> reply.complete(bytes);
+                case Answer.Failed(String why, boolean full) ->
+                    reply.completeExceptionally(new Unavailable(why, full));
+            }
+        }
+
+        private void stopWaiting() {
+            timer.cancel();
+            late.remove(this);
         }
     }
 }

@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.gateway.calls.Applicant;
+import org.payledger.ledger.gateway.calls.Futures;
 import org.payledger.ledger.gateway.calls.ShardPort;
 import org.payledger.ledger.gateway.calls.ShardPort.Access;
 import org.payledger.ledger.gateway.calls.Unavailable;
@@ -51,6 +53,8 @@ final class RoutingTest {
     private boolean overloaded;
     private final Set<Integer> full = new HashSet<>();
     private int submitted;
+    private Duration sweepTime = Duration.ZERO;
+    private int swept;
     private int writes;
     private final List<Write> attempts = new ArrayList<>();
 
@@ -84,7 +88,12 @@ final class RoutingTest {
             var echo = new Echo(loop);
             ports.add(new Routing(process.network(), echo, echo, chart, _ -> false).portOn(loop));
             byte[] name = {(byte) node};
-            SweepSender.serve(process.network(), _ -> completedFuture(name));
+            SweepSender.serve(process.network(), _ -> {
+                swept++;
+                return sweepTime.isZero()
+                        ? completedFuture(name)
+                        : loop.after(sweepTime.toNanos()).thenApply(_ -> name);
+            });
         }
     }
 
@@ -394,6 +403,15 @@ final class RoutingTest {
     }
 
     @Test
+    void aHundredReadsGoPastASilentSweeperButOnlyOneGoesPastThoseThatAreAllBehind() {
+        assertThat(sweep(100, nodes -> processes.get(nodes.getFirst()).pause(), ofMillis(500))).isOne();
+        swept = 0;
+        sweepTime = ofSeconds(2);
+        assertThat(sweep(100, _ -> {}, ofSeconds(3))).isZero();
+        assertThat(swept).isBetween(100, 110);
+    }
+
+    @Test
     void everyNodeThatLeadsNothingTakesItsTurnToSweepAndNoZoneOrCellHoldsAllTheChoices() {
         Layout large = zoned(999);
         List<List<Integer>> turns = IntStream.range(0, 666)
@@ -433,12 +451,18 @@ final class RoutingTest {
 
     /** Strikes the nodes that are to sweep in a new turn, and returns which of them answers a read. */
     private int sweep(Consumer<List<Integer>> fault, Duration limit) {
+        return sweep(1, fault, limit);
+    }
+
+    private int sweep(int reads, Consumer<List<Integer>> fault, Duration limit) {
         Loop loop = processes.get(48).loops().first();
         simulation.scheduler()
                 .runFor(Duration.ofNanos(1000 * (4 * Layout.TURN_MICROS - loop.wallMicros() % Layout.TURN_MICROS)));
         List<Integer> nodes = layout.sweepers(0, loop.wallMicros());
         fault.accept(nodes);
-        return nodes.indexOf((int) simulation.await(loop, limit, () -> ports.get(48).delegate(0, new byte[1]))[0]);
+        List<byte[]> answers = simulation.await(loop, limit,
+                () -> Futures.all(Collections.nCopies(reads, new byte[1]), read -> ports.get(48).delegate(0, read)));
+        return nodes.indexOf((int) answers.getLast()[0]);
     }
 
     private CompletableFuture<byte[]> send(int node, int shard) {

@@ -5,9 +5,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import org.payledger.codec.Exact;
 import org.payledger.ledger.gateway.calls.Calls;
 import org.payledger.ledger.gateway.calls.Futures;
+import org.payledger.ledger.gateway.calls.Patience;
 import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Accounts;
@@ -42,12 +44,22 @@ public final class SubAccountReads {
         return home(id, 0).thenCompose(home -> home.isEmpty()
                 ? completedFuture(Optional.empty())
                 : Futures.all(home.get().activeLinks(),
-                        link -> calls.read(link.shard(), query).thenApply(Reply.Part.class::cast))
+                        link -> Patience.read(calls, link.shard(), query).thenApply(Reply.Part.class::cast))
                         .thenApply(parts -> Optional.of(SubAccountsView.of(home.get(), parts))));
     }
 
     CompletableFuture<Optional<Outline>> outline(String id) {
-        return calls.atOwner(SlotMap.slotOf(id), shard -> calls.readHeld(shard, new Query.OutlineOf(id)))
+        return outline(id, calls::readHeld);
+    }
+
+    /** For a read that has its places in the {@link SweepQueue}. */
+    CompletableFuture<Optional<Outline>> outlineToFinish(String id) {
+        return outline(id, (shard, query) -> Patience.with(calls, () -> calls.readToFinish(shard, query)));
+    }
+
+    private CompletableFuture<Optional<Outline>> outline(String id,
+            BiFunction<Integer, Query, CompletableFuture<Reply>> read) {
+        return calls.atOwner(SlotMap.slotOf(id), shard -> read.apply(shard, new Query.OutlineOf(id)))
                 .thenCompose(reply -> reply instanceof Reply.Outlined(Outline outline)
                         ? completedFuture(Optional.of(outline))
                         : unused(id, 0).thenApply(home -> home.map(empty -> Outline.of(empty, Exact.ZERO))));
@@ -74,7 +86,7 @@ public final class SubAccountReads {
             Link.Frozen frozen = link.frozen();
             return frozen != null && frozen.time() <= asOf
                     ? completedFuture(frozen.sums().balance())
-                    : calls.read(link.shard(), new Query.BalanceAt(home.id(), asOf, null))
+                    : Patience.read(calls, link.shard(), new Query.BalanceAt(home.id(), asOf, null))
                             .thenApply(reply -> ((Reply.Amount) reply).amount());
         }).thenApply(parts -> parts.stream().reduce(home.balance(), Exact::add));
     }

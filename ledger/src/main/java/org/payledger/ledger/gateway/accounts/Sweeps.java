@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.calls.Calls;
+import org.payledger.ledger.gateway.calls.Patience;
 import org.payledger.ledger.protocol.Outline;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
@@ -94,7 +95,8 @@ final class Sweeps {
         for (Tally tally : tallies) {
             accounts.add(tally.account);
         }
-        calls.readHeld(shard, new Query.SharesOf(accounts)).whenComplete((reply, failure) -> {
+        Query query = new Query.SharesOf(accounts);
+        Patience.with(calls, () -> calls.readToFinish(shard, query)).whenComplete((reply, failure) -> {
             for (int i = 0; i < tallies.size(); i++) {
                 if (failure == null) {
                     tallies.get(i).take(shard, ((Reply.Shares) reply).shares().get(i));

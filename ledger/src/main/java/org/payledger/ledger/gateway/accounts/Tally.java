@@ -41,7 +41,7 @@ final class Tally {
 
     void readHome() {
         outline = null;
-        spans.outline(account).whenComplete((found, failure) -> {
+        spans.outlineToFinish(account).whenComplete((found, failure) -> {
             if (failure != null) {
                 result.completeExceptionally(failure);
             } else if (found.isPresent()) {

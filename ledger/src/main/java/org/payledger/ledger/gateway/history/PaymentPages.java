@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.payledger.ledger.gateway.calls.Calls;
 import org.payledger.ledger.gateway.calls.Futures;
 import org.payledger.ledger.gateway.calls.Page;
+import org.payledger.ledger.gateway.calls.Patience;
 import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.tracking.Tracked;
@@ -30,7 +31,8 @@ public final class PaymentPages {
     public CompletableFuture<Page<Tracked>> track(Page<Recorded> page, Function<Recorded, String> cursorAfter) {
         List<Recorded> payments = page.data();
         return Futures
-                .all(payments, payment -> calls.read(payment.shard(), new Query.FindSmall(payment.id(), FEW_PARTS)))
+                .all(payments,
+                        payment -> Patience.read(calls, payment.shard(), new Query.FindSmall(payment.id(), FEW_PARTS)))
                 .thenCompose(replies -> {
                     int count = fitting(replies);
                     String cursor = count == payments.size()
@@ -53,7 +55,7 @@ public final class PaymentPages {
 
     private CompletableFuture<Tracked> whole(Recorded payment, Reply first) {
         return (first instanceof Reply.Large
-                ? calls.read(payment.shard(), new Query.Find(payment.id()))
+                ? Patience.read(calls, payment.shard(), new Query.Find(payment.id()))
                 : completedFuture(first))
                 .thenApply(reply -> {
                     if (reply instanceof Reply.Found(Tracked found)) return found;

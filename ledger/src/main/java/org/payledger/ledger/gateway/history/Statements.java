@@ -18,6 +18,7 @@ import org.payledger.ledger.gateway.calls.Calls;
 import org.payledger.ledger.gateway.calls.Cursors;
 import org.payledger.ledger.gateway.calls.Invalid;
 import org.payledger.ledger.gateway.calls.Merge;
+import org.payledger.ledger.gateway.calls.Patience;
 import org.payledger.ledger.model.Accounts;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Recorded;
@@ -190,7 +191,7 @@ public final class Statements {
                 ? new Query.Entries(from.account, from.time, position, from.asOf, count, share)
                 : new Query.EarlierEntries(from.account, from.descent.after, from.time, position, from.asOf, count,
                         share);
-        return calls.read(shard, query).thenApply(Reply.Transactions.class::cast)
+        return Patience.read(calls, shard, query).thenApply(Reply.Transactions.class::cast)
                 .thenApply(reply -> new Merge.Slice<>(shard, reply.transactions(), reply.full()));
     }
 }

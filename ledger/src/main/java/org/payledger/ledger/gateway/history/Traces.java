@@ -7,6 +7,7 @@ import org.payledger.ledger.gateway.calls.Calls;
 import org.payledger.ledger.gateway.calls.EveryShard;
 import org.payledger.ledger.gateway.calls.Futures;
 import org.payledger.ledger.gateway.calls.Invalid;
+import org.payledger.ledger.gateway.calls.Patience;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 
@@ -53,7 +54,7 @@ final class Traces {
     }
 
     private CompletableFuture<Reply.Trace> ask(int shard, Query query) {
-        return calls.read(shard, query).thenApply(Reply.Trace.class::cast);
+        return Patience.read(calls, shard, query).thenApply(Reply.Trace.class::cast);
     }
 
     static Invalid lost() {

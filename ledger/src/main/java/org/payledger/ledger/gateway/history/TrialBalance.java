@@ -16,6 +16,7 @@ import org.payledger.ledger.gateway.calls.Calls;
 import org.payledger.ledger.gateway.calls.EveryShard;
 import org.payledger.ledger.gateway.calls.Futures;
 import org.payledger.ledger.gateway.calls.Invalid;
+import org.payledger.ledger.gateway.calls.Patience;
 import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Total;
@@ -67,7 +68,7 @@ public record TrialBalance(long asOf, List<Row> rows, @Nullable Map<String, BigI
     private static CompletableFuture<Turnover> sum(Calls calls, int shard, long asOf, @Nullable Turnover from,
             int pages) {
         if (asOf == 0) return completedFuture(Turnover.NONE);
-        return calls.read(shard, new Query.Summing(asOf, from)).thenApply(Unavailable::unlessOutdated)
+        return Patience.read(calls, shard, new Query.Summing(asOf, from)).thenApply(Unavailable::unlessOutdated)
                 .thenCompose(reply -> {
                     Reply.Summed summed = (Reply.Summed) reply;
                     if (summed.whole()) return completedFuture(summed.turnover());
