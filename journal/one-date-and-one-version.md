@@ -40,7 +40,7 @@ host's, which logs an entry every second, so `Batch` passes it to the shard. The
 | Only what stopwatches saw, as for keys | Every restart would put each release off past midnight, for up to 180 days. A daily payout job would miss a day |
 | Do not follow a leap until it is confirmed | A time daemon with a wrong source, the likeliest cause, would confirm it |
 | Take all leaps off today's date | A reserve of 90 days would delay sales from after the leap too, for 90 days |
-| **Leave out the leaps that a stopwatch ran through, for the delay and the reserve apart** | Built, and [taken out](bugs/fast-clocks-release-withheld-sales.md) until the model can judge it exactly |
+| **Leave out the leaps that a stopwatch ran through, for the delay and the reserve apart** | Chosen, at the [second try](bugs/fast-clocks-release-withheld-sales.md) |
 
 Such a leap is false whichever way the clocks were wrong. A stop's length cannot be checked from inside, and a long one already waits
 for a daemon or an operator. Leaps of up to ten minutes count, as they do across a stop. Clocks that are fast from the start move

@@ -1,25 +1,40 @@
-# Fast clocks release money that payout terms withhold
-
-**This is open.**
+# Fast clocks released money that payout terms withhold
 
 **Found by** a review of the known issues, by a model.
 
-**How it shows.** If most clocks jump ahead by days while the nodes run, ledger time follows after ten minutes, and
-a payout takes sales of that same day.
+**How it showed.** If most clocks jumped ahead by days while the nodes ran, ledger time followed after ten minutes, and
+a payout took sales of that same day.
 
-**Cause.** A sale's age is the difference of two ledger days.
+**Cause.** A sale's age was the difference of two ledger days.
 
-**What was tried.** The commit "Age no sale by a leap of the clocks, and let a payout see a real rival" has a fix. Each shard keeps the leaps of over ten
-minutes that its stopwatch ran through, and the home lengthens the delay and the reserve by them. It passed its own tests. See [the options](../one-date-and-one-version.md#what-ages-a-sale).
+**Fix.** From cluster version 9, each shard keeps the leaps by which its time has outrun a monotonic clock by over ten minutes (`FalseTime`). A merchant's
+home lengthens the delay and the reserve by them, and they move with it. See [the options](../one-date-and-one-version.md#what-ages-a-sale).
 
-**Why it was taken out.** The model ages sales by ledger days, so it accused the right result, and had to change. The changed model could not tell which shard
-had taken which leap for a stop, and so accepted any amount between two ages. A second reader, a model, showed that it then passed a `delayed` that was off by one, and
-the very bug that had been fixed. It also excused leaps of over 198 days, which still released sales, since a shard keeps only 200 days of them.
+## The first try
 
-The same reader then broke the fix on real nodes in two more ways. A shard that had got its slots, but had made no record, missed the leap. And a leader that had restarted during the
-ten minutes of doubt took the leap for a stop, since the doubt's start is only in its memory.
+It was taken out again. An independent tester (a model) broke it in three ways on real nodes, and showed that its judge was too loose.
 
-**What is left to do.** Close those two gaps. Have the simulations record each shard's leaps from its applied entries, and give those to the model, which then keeps its one exact check. Forget
-sales by their real age. Then bring the fix back, and show that the model catches an amount that is off by one, and a stop that is taken for a leap.
+| What was wrong | What is done now |
+|---|---|
+| It believed the dates across any stop. A leader that had restarted during the doubt took the leap for one | A stop is as long as a monotonic clock saw it last, whoever confirms the date. Only if none ran do the dates count, less any leap that the shard had already seen |
+| A shard with slots and no record was taken to have no past. That test was there to spare imports | Only a shard's first time is no leap, and an import says that it is one |
+| A leap of 200 days pushed every day of sales out | Rows are placed by the days in which the shard's clock has stood (`DayNumbers`). That needs no read, and holds whether the shard took the leap for a stop or not |
+| The model did not know which shard had taken which leap, and accepted any amount between two ages | It is told each home's leaps, and keeps its one exact check |
 
-**Test.** `PayoutTermsTest.aLeapOfTheClocksReleasesNoSale`, which is expected to fail.
+Keeping the start of the doubt in the log would have mended only the first case, and not a restart of every node. Counting all that a merchant earned before
+its oldest row as withheld would have been safe, but would have refused right payouts for half a year.
+
+## The judge
+
+With no leap in a run, `TermsCheck` judges as it did. Otherwise it goes by the clock and the leaps of the account's own home, where it used to accept any shard's day.
+Bare shards work the leaps out from their own logs, and the shard must have exactly those after every frame (`ExpectedLeaps`). Whole nodes report theirs. They
+may have none unless clocks were set ahead, and without them ledger time may not be ahead of the truth unless most machines have rebooted.
+
+MUTANTS
+
+**Test.** `PayoutTermsTest.aLeapOfTheClocksReleasesNoSale`, `LeapsAndTermsTest` and `LeapsAndRestartsTest`.
+
+**Cost.** A few comparisons for each log entry, and none for a payment. After a leap, a payout sweeps twice for as long as the terms reach back over it, and sales of the leap's own day may be
+released up to a day late. Time for which all machines were suspended is a leap too, since their monotonic clocks stood still.
+
+**What no shard can tell.** If all of a shard's machines are off when their clocks leap, that looks exactly like a longer stop.

@@ -1,6 +1,7 @@
 package org.payledger.ledger.protocol;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Since;
 import org.payledger.codec.Tag;
 import org.payledger.ledger.model.AccountKind;
@@ -19,9 +20,13 @@ public sealed interface Parcel {
     @Tag(3)
     record OfHome(String id, AccountKind kind, String currency, Home home, List<Link> links) implements Parcel {}
 
-    /** The time that the source has not seen pass, by which its reservations are younger than they look. */
+    /**
+     * The time that the source has not seen pass, by which its reservations are younger than they look.
+     *
+     * @param leaps the same for its merchants' sales, if there is any
+     */
     @Tag(4)
-    record OfGaps(List<Gap> gaps) implements Parcel {}
+    record OfGaps(List<Gap> gaps, @Since(9) @Nullable List<Gap> leaps) implements Parcel {}
 
     @Tag(20)
     record OfNotices(KeyHash key, ParkedPage page) implements Parcel {}

@@ -50,6 +50,7 @@ public final class ImportedShard {
         store = new PacedStore(rows);
         shard = new Shard(number, rules, genesis, store);
         state = shard.state;
+        state.postings.withholding.falseTime.noteImport();
         commands = new Commands(state);
         accounts = new ImportedAccounts(state.book, state.postings, overdrafts);
         resumesRun = shard.clock() > 0;

@@ -5,6 +5,7 @@ import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.protocol.SuccessNotice;
+import org.payledger.ledger.shard.accounts.DayNumbers;
 import org.payledger.ledger.shard.keys.EarlierUses;
 import org.payledger.ledger.shard.state.OwnedSlots;
 
@@ -21,9 +22,9 @@ import org.payledger.ledger.shard.state.OwnedSlots;
  */
 record Outlook(OwnedSlots.Tenure tenure, boolean parked, boolean holds, long overduePosition,
         EarlierUses.@Nullable Foresight uses,
-        IntPredicate owes, Predicate<SuccessNotice> pending, BooleanSupplier idle) {
+        IntPredicate owes, Predicate<SuccessNotice> pending, BooleanSupplier idle, DayNumbers days) {
     /** The same for another thread, which must not ask the shard. */
     Outlook forWorker(boolean anyDebts) {
-        return new Outlook(tenure, parked, holds, overduePosition, uses, _ -> anyDebts, _ -> false, () -> false);
+        return new Outlook(tenure, parked, holds, overduePosition, uses, _ -> anyDebts, _ -> false, () -> false, days);
     }
 }

@@ -16,6 +16,7 @@ import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.SuccessNotice;
 import org.payledger.ledger.shard.accounts.Debts;
 import org.payledger.ledger.shard.accounts.Holds;
+import org.payledger.ledger.shard.accounts.SalesDays;
 import org.payledger.ledger.shard.journal.Journal;
 import org.payledger.ledger.shard.keys.Resends;
 import org.payledger.ledger.shard.moves.Moves;
@@ -43,6 +44,7 @@ public final class Prefetcher {
     private final OwnedSlots ownedSlots;
     private final Moves moves;
     private final Debts debts;
+    private final SalesDays sales;
     private final Holds holds;
     private final KeyReuse reuse;
     private final IntPredicate owes;
@@ -58,6 +60,7 @@ public final class Prefetcher {
         header = state.header;
         moves = state.moves;
         debts = state.postings.debts;
+        sales = state.postings.sales;
         holds = state.holds;
         reuse = state.reuse;
         Journal journal = state.journal;
@@ -134,7 +137,7 @@ public final class Prefetcher {
 
     private Outlook outlook() {
         return new Outlook(ownedSlots.tenure(), header.parkedKeys > 0, holds.mayBeOpen(), header.overduePosition,
-                reuse.foresight(), owes, pending, idle);
+                reuse.foresight(), owes, pending, idle, sales.numbers());
     }
 
     /** Whether a copy may answer a frame. A few queries use or change what only this replica remembers. */

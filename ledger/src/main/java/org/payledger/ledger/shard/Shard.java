@@ -12,6 +12,7 @@ import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Forcing;
 import org.payledger.ledger.protocol.Frames;
+import org.payledger.ledger.protocol.Gap;
 import org.payledger.ledger.protocol.Milestones;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.protocol.flat.FrameCheck;
@@ -46,6 +47,7 @@ public final class Shard {
     private final Resends resends = new Resends();
     private final Cuts cuts = new Cuts();
     private long outcomes;
+    private long lapsedMicros;
 
     /** @param genesis the slot map that the ledger was made with, also for a shard that is added later */
     public Shard(int number, LedgerRules rules, SlotMap genesis, Store rows) {
@@ -122,6 +124,7 @@ public final class Shard {
         leaveFor(time);
         if (followsStop && (hadVersion7 || state.header.follows(RuleVersion.V0_8))) state.holds.noteStop(time);
         state.holds.enter(stopwatch, time);
+        state.postings.withholding.falseTime.enter(measuredUntil(stopwatch), state.jumps.dates(), time);
         state.header.ageing.enter(stopwatch, state.header.clock, time);
         arriveAt(time);
         if (justForced) state.fences.fenceEveryReservation();
@@ -139,7 +142,8 @@ public final class Shard {
      * expire anything by, but no hold is taken to be younger.
      */
     public void noteLapsed(@Nullable Stopwatch reading) {
-        state.holds.noteLapsed(state.header.ageing.seenUntil(reading));
+        lapsedMicros = state.header.ageing.seenUntil(reading);
+        state.holds.noteLapsed(lapsedMicros);
     }
 
     /** Before {@link #begin}: says that a longer step of the stopwatch is an outage, which ages holds but not keys. */
@@ -161,6 +165,7 @@ public final class Shard {
             leaveFor(stamp + 1);
             state.holds.stops.noteFirstTime(state.jumps.dates().lagAt(stamp + 1));
             state.holds.follow(stamp + 1);
+            state.postings.withholding.falseTime.follow(stamp + 1);
             state.header.ageing.follow(state.header.clock, stamp + 1);
             arriveAt(stamp + 1);
         }
@@ -272,6 +277,11 @@ public final class Shard {
         return state.jumps.lagMicros();
     }
 
+    /** The stretches of its time that age no sale. */
+    public List<Gap> leaps() {
+        return state.postings.withholding.falseTime.leaps();
+    }
+
     public boolean mayHaveOpenHolds() {
         return state.holds.mayBeOpen();
     }
@@ -315,6 +325,12 @@ public final class Shard {
         return notes;
     }
 
+    /** What a monotonic clock has seen pass since the last entry, or null if none has run through. */
+    private @Nullable Long measuredUntil(@Nullable Stopwatch reading) {
+        if (state.header.ageing.watchedUntil(reading)) return state.header.ageing.seenUntil(reading);
+        return lapsedMicros > 0 ? lapsedMicros : null;
+    }
+
     private void leaveFor(long time) {
         // Saving here too keeps the stored totals, and so each seal, the same on replicas that make no cut.
         state.book.save();
@@ -323,6 +339,7 @@ public final class Shard {
     }
 
     private void arriveAt(long time) {
+        state.postings.sales.advance(time);
         state.header.clock = time;
         state.store.advance(time, Math.max(0, state.keys.horizon()), state.keyLifeMicros);
         state.journal.sealIfDue();

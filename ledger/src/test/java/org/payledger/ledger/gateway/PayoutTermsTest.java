@@ -33,7 +33,6 @@ import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.protocol.SalesWindow;
 import org.payledger.ledger.shard.accounts.SalesDays;
 import org.payledger.ledger.shard.state.RuleVersion;
-import org.payledger.testkit.KnownIssue;
 
 /** The rules of payout terms, one at a time. {@link PayableOverDaysTest} mixes them. */
 final class PayoutTermsTest extends TermsScript {
@@ -224,7 +223,6 @@ final class PayoutTermsTest extends TermsScript {
     }
 
     @Test
-    @KnownIssue(symptom = "what is payable.*1000L")
     void aLeapOfTheClocksReleasesNoSale() {
         setTerms(2, 1000, 5);
         soldOn(0, 400);
@@ -320,7 +318,7 @@ final class PayoutTermsTest extends TermsScript {
             soldOn(1, 10);
             passDays(1);
         }
-        var sweep = new Command.GatherSales(shop, Counters.ZERO, null, new SalesWindow(PayoutTerms.NONE, 0));
+        var sweep = new Command.GatherSales(shop, Counters.ZERO, null, new SalesWindow(PayoutTerms.NONE, 0, null));
         assertThat(world.send(1, Collections.nCopies(2000, sweep).toArray(Command[]::new))).isEqualTo(Reply.LATER);
         assertThat(moved(payOut(9999))).isEqualTo(2000);
     }

@@ -24,6 +24,7 @@ import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.Sums;
 import org.payledger.ledger.shard.accounts.AccountRow;
+import org.payledger.ledger.shard.accounts.DayNumbers;
 import org.payledger.ledger.shard.accounts.SalesDays;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.shard.state.Stopwatch;
@@ -63,7 +64,7 @@ final class InvariantsTest {
     @Test
     void aDayOfSalesInAnotherDaysPlaceIsNotCorrected() {
         open("shop", AccountKind.MERCHANT);
-        store.put(Table.SALES, SalesDays.key(RowKeys.account("shop"), 0),
+        store.put(Table.SALES, SalesDays.key(RowKeys.account("shop"), 0, DayNumbers.in(store)),
                 Codec.of(SalesDays.Day.class).encode(new SalesDays.Day(1, Exact.ZERO, Exact.ZERO)));
         assertBroken("a day of sales lies in its own place",
                 () -> shard.state.postings.sales.exclude(shard.state.book.get("shop"), 1));

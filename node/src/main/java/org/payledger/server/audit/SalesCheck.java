@@ -18,6 +18,7 @@ import org.payledger.ledger.model.PayoutTerms;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.shard.accounts.AccountRow;
+import org.payledger.ledger.shard.accounts.DayNumbers;
 import org.payledger.ledger.shard.accounts.SalesDays;
 import org.payledger.ledger.shard.state.Header;
 import org.payledger.ledger.shard.state.RowKeys;
@@ -90,7 +91,7 @@ final class SalesCheck {
     void subtract(StoreReader view, byte[] key, byte[] value) {
         try {
             Exact earned = AccountRows.ROW.decode(value).sums().earned();
-            SalesDays.byDay(view, key, earned).tailMap(firstDay, true).forEach((day, sales) -> rows += sales.low()
+            SalesDays.byDay(view, DayNumbers.in(view), key, earned).tailMap(firstDay, true).forEach((day, sales) -> rows += sales.low()
                     * weight(key, RowKeys.SLOT_BYTES, key.length - RowKeys.SLOT_BYTES, day));
         } catch (MalformedException | ArithmeticException _) {
             differing.set(RowKeys.slotOf(key));

@@ -13,6 +13,7 @@ import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.ShortRecords;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Frames;
+import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.protocol.flat.FrameCheck;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.shard.state.RuleVersion;
@@ -38,6 +39,8 @@ final class BareShard {
     /** How far the date is wrong on all of its replicas. */
     long jumpMicros;
 
+    private final int number;
+    private final HomeClocks clocks;
     private final Function<Store, Shard> opener;
     private final Scheduler scheduler;
     private final Diary diary;
@@ -45,11 +48,14 @@ final class BareShard {
     private final List<Entry> log = new ArrayList<>();
     private List<Pending> pending = new ArrayList<>();
     private WeighedStore store = new WeighedStore();
+    private ExpectedLeaps expected = new ExpectedLeaps();
     private Shard leader;
     private long skewMicros;
     private long run;
 
-    BareShard(Function<Store, Shard> opener, Scheduler scheduler, Diary diary) {
+    BareShard(int number, HomeClocks clocks, Function<Store, Shard> opener, Scheduler scheduler, Diary diary) {
+        this.number = number;
+        this.clocks = clocks;
         this.opener = opener;
         this.scheduler = scheduler;
         this.diary = diary;
@@ -92,7 +98,10 @@ final class BareShard {
     void restore(int entries) {
         log.subList(entries, log.size()).clear();
         pending.clear();
-        store = replay();
+        store = new WeighedStore();
+        expected = new ExpectedLeaps();
+        leader = opener.apply(store);
+        log.forEach(this::lead);
         changeLeader(0, true);
     }
 
@@ -123,7 +132,11 @@ final class BareShard {
     private WeighedStore replay() {
         var copy = new WeighedStore();
         Shard follower = opener.apply(copy);
-        log.forEach(entry -> apply(follower, entry, false));
+        for (Entry entry : log) {
+            follower.begin(RuleVersion.LATEST, entry.date, entry.stopwatch, 0);
+            entry.frames.forEach(frame -> follower.apply(frame, false));
+            follower.end();
+        }
         return copy;
     }
 
@@ -135,7 +148,7 @@ final class BareShard {
         log.add(entry);
         store.bytes = 0;
         store.changes = 0;
-        List<byte[]> replies = apply(leader, entry, true);
+        List<byte[]> replies = lead(entry);
         if (store.bytes > BYTES_FOR_ENTRY) weigh(entry);
         for (int i = 0; i < replies.size(); i++)
             batch.get(i).reply.accept(replies.get(i));
@@ -159,11 +172,30 @@ final class BareShard {
         };
     }
 
-    private static List<byte[]> apply(Shard shard, Entry entry, boolean reply) {
-        shard.begin(RuleVersion.LATEST, entry.date, entry.stopwatch, 0);
-        List<byte[]> replies = entry.frames.stream().map(frame -> shard.apply(frame, reply)).toList();
-        shard.end();
+    private List<byte[]> lead(Entry entry) {
+        leader.begin(RuleVersion.LATEST, entry.date, entry.stopwatch, 0);
+        expected.begin(entry.date, entry.stopwatch, leader.clock(), leader.lagMicros());
+        checkLeaps();
+        List<byte[]> replies = new ArrayList<>();
+        for (byte[] frame : entry.frames) {
+            replies.add(leader.apply(frame, true));
+            expected.reach(leader.clock());
+            var answers = new Decoder(replies.getLast());
+            Frames.open(answers);
+            for (Command command : commandsIn(frame)) {
+                boolean isTaken = answers.hasMore() && Frames.REPLIES.read(answers).equals(Reply.OK);
+                if (isTaken && command instanceof Command.Unpack page) expected.unpack(page);
+            }
+            checkLeaps();
+        }
+        leader.end();
         return replies;
+    }
+
+    private void checkLeaps() {
+        diary.require(leader.leaps().equals(expected.leaps()), "Only time that passes ages a sale",
+                () -> "shard " + number + " has the leaps " + leader.leaps() + ", not " + expected.leaps());
+        clocks.look(number, leader, expected.leaps());
     }
 
     private static List<Command> commandsIn(byte[] frame) {

@@ -105,6 +105,7 @@ final class BareShards implements SimulatedLedger {
     private final RandomGenerator random;
     private final List<Node> nodes = new ArrayList<>();
     private final Map<Integer, Janitor> janitors = new HashMap<>();
+    private final HomeClocks clocks = new HomeClocks();
     private SlotMap map;
     private int movesUnderWay;
     private long wakeNanos;
@@ -120,7 +121,7 @@ final class BareShards implements SimulatedLedger {
             nodes.add(new Node());
         for (int i = 0; i < plan.shards() + plan.spareShards(); i++) {
             int number = i;
-            shards.add(new BareShard(store -> new Shard(number, plan.rules(), genesis, store), scheduler, diary));
+            shards.add(new BareShard(number, clocks, store -> new Shard(number, plan.rules(), genesis, store), scheduler, diary));
             scheduler.after(0, () -> sweep(number));
         }
     }
@@ -129,7 +130,7 @@ final class BareShards implements SimulatedLedger {
         LongFunction<Duration> time = micros -> Collections
                 .min(List.of(Duration.of(micros, ChronoUnit.MICROS), LONGEST_SETTING));
         return new Rules(time.apply(rules.windowMicros()), time.apply(rules.retentionMicros()),
-                time.apply(rules.pendingMicros()), allowance, hiddenStops, false, false);
+                time.apply(rules.pendingMicros()), allowance, hiddenStops, false, false, Rules.DEFAULTS.clocks());
     }
 
     Gateway anyGateway() {
@@ -199,7 +200,7 @@ final class BareShards implements SimulatedLedger {
 
     @Override
     public Rules rules() {
-        return rulesOf(plan.rules(), plan.allowance(), List.of()).asFinalized();
+        return rulesOf(plan.rules(), plan.allowance(), List.of()).asFinalized().with(clocks.all());
     }
 
     @Override

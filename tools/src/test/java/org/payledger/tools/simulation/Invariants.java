@@ -18,6 +18,7 @@ import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.consensus.ReplicaStatus.Phase;
+import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.shard.state.Catalogue;
 import org.payledger.ledger.store.Table;
 import org.payledger.server.cluster.Member;
@@ -125,6 +126,9 @@ final class Invariants {
                 else
                     proved.remove(host);
                 cluster.confirmations.look(node.id, host, String.valueOf(host.fitness().problem()));
+                Shard shard = host.shardIfOpen();
+                if (shard != null && status.phase() == Phase.LEADING)
+                    cluster.homeClocks.look(host.number(), shard, shard.leaps());
                 ReplicaStatus before = seen.put(host, status);
                 if (before != null && !status.equals(before)) changed(node, host, before, status);
             }

@@ -16,6 +16,7 @@ import org.payledger.server.http.Lane;
 import org.payledger.simulator.Machine;
 import org.payledger.simulator.Scheduler;
 import org.payledger.tools.chaos.history.HiddenStop;
+import org.payledger.tools.chaos.history.HomeClock;
 import org.payledger.tools.chaos.history.Operation;
 import org.payledger.tools.chaos.history.Reply;
 import org.payledger.tools.chaos.history.Rules;
@@ -50,8 +51,23 @@ record WholeNodes(Cluster cluster) implements SimulatedLedger {
 
     @Override
     public Rules rules() {
-        Rules rules = BareShards.rulesOf(cluster.map().rules(), Rules.DEFAULTS.allowance(), hiddenStops());
+        Rules rules = BareShards.rulesOf(cluster.map().rules(), Rules.DEFAULTS.allowance(), hiddenStops())
+                .with(homeClocks());
         return cluster.plan.faults().contains(Fault.UPGRADE) ? rules.asUpgrading() : rules.asFinalized();
+    }
+
+    /** The shards' own word for their leaps, once it has been checked against the true time and what was done to the clocks. */
+    private List<HomeClock> homeClocks() {
+        HomeClocks clocks = cluster.homeClocks;
+        long setAhead = cluster.ids().stream().flatMap(id -> cluster.machine(id).shifts().stream()).distinct()
+                .mapToLong(shift -> Math.max(0, shift.by().toNanos() / 1000)).sum();
+        long truth = ArchiveScript.micros(Machine.START.plusNanos(cluster.scheduler.nowNanos()));
+        long slack = UncheckedStop.LONG_LEAP_MICROS;
+        diary().require(cluster.wasRecovered || clocks.leaptSince(0) <= (setAhead == 0 ? 0 : setAhead + slack),
+                "Only clocks that are set ahead make a leap", () -> clocks.leaptSince(0) + " microseconds");
+        diary().require(mayLackMonotonicClocks() || clocks.latestWithoutLeaps() <= truth + slack,
+                "Only time that passes ages a sale", () -> clocks.latestWithoutLeaps() - truth + " microseconds ahead");
+        return clocks.all();
     }
 
     /** A longer step back leaves the clocks earlier than before any stop, which the ledger must notice. */

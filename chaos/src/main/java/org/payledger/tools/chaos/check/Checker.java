@@ -30,7 +30,7 @@ public final class Checker {
         var facts = new PaymentCheck(payments, outcomes, findings);
         var blocks = new BlockCheck(outcomes, books, findings);
         var upgrade = new Upgrade(journal, outcomes.rules);
-        var terms = new TermsCheck(journal, books, payments, outcomes, upgrade, findings);
+        var terms = new TermsCheck(journal, books, payments, outcomes, upgrade, history.rules().clocks(), findings);
         var listings = new ListingCheck(journal, books, payments,
                 new BackOfficeCheck(journal, outcomes, upgrade, findings), upgrade,
                 findings);

@@ -17,6 +17,7 @@ import org.payledger.tools.chaos.check.Books.Step;
 import org.payledger.tools.chaos.check.Journal.Commit;
 import org.payledger.tools.chaos.check.Outcomes.Outcome;
 import org.payledger.tools.chaos.history.Exchange;
+import org.payledger.tools.chaos.history.HomeClock;
 import org.payledger.tools.chaos.history.Operation;
 import org.payledger.tools.chaos.history.Views;
 import org.payledger.tools.chaos.history.Views.PayoutTerms;
@@ -28,19 +29,24 @@ import org.payledger.tools.chaos.history.Window;
  */
 final class TermsCheck {
     private static final long WHOLE = 10_000;
+    private static final long DAY_MICROS = TimeUnit.DAYS.toMicros(1);
     private static final PayoutTerms NONE = new PayoutTerms(0, 0, 0);
 
     /** Terms that were set within a window, on a ledger day. */
     private record Update(PayoutTerms terms, Window window, long day) {}
 
-    /** Terms as they apply on one day. */
-    private record Rule(PayoutTerms terms, long today) {
+    /** Terms as they apply at one time of a home's clock. */
+    private record Rule(PayoutTerms terms, HomeClock clock, long now) {
         boolean delays(long day) {
-            return Math.max(0, today - day) < terms.delayDays();
+            return isYounger(day, terms.delayDays());
         }
 
         long weight(long day) {
-            return delays(day) ? WHOLE : Math.max(0, today - day) < terms.reserveDays() ? terms.reserveBps() : 0;
+            return delays(day) ? WHOLE : isYounger(day, terms.reserveDays()) ? terms.reserveBps() : 0;
+        }
+
+        private boolean isYounger(long day, int days) {
+            return days > 0 && now < comingOfAge(clock, day, days);
         }
 
         long withheld(Map<Long, Long> byDay) {
@@ -65,12 +71,15 @@ final class TermsCheck {
     private final Journal journal;
     private final Books books;
     private final Outcomes outcomes;
+    private final List<HomeClock> clocks;
     private final Findings findings;
     private final Map<String, List<Update>> updates = new HashMap<>();
     /** After each step of an account that has had terms. */
     private final IdentityHashMap<Step, Sales> sales = new IdentityHashMap<>();
 
-    TermsCheck(Journal journal, Books books, Payments payments, Outcomes outcomes, Upgrade upgrade, Findings findings) {
+    TermsCheck(Journal journal, Books books, Payments payments, Outcomes outcomes, Upgrade upgrade,
+            List<HomeClock> clocks, Findings findings) {
+        this.clocks = clocks;
         this.journal = journal;
         this.books = books;
         this.outcomes = outcomes;
@@ -151,9 +160,11 @@ final class TermsCheck {
             long end = last.window().end();
             List<Debit> answered = debits.stream().filter(debit -> debit.window().end() <= end).toList();
             var race = new Window(startOfRace(last, debits), end);
-            long today = answered.stream().mapToLong(Debit::day).max().orElseThrow();
+            long now = endOf(answered.stream().mapToLong(Debit::day).max().orElseThrow());
             long most = termsDuring(account, race).stream()
-                    .mapToLong(terms -> mostPayable(changes, race, new Rule(terms, today))).max().orElseThrow();
+                    .flatMap(terms -> clocksOf(account, 0, now)
+                            .map(clock -> new Rule(terms, clock, Math.min(now, clock.to()))))
+                    .mapToLong(rule -> mostPayable(changes, race, rule)).max().orElseThrow();
             long excess = answered.stream().mapToLong(Debit::amount).sum() - outcomes.creditLimit(account)
                     - Math.floorDiv(most, WHOLE);
             findings.expect(Promise.TERMS, excess <= 0,
@@ -218,7 +229,7 @@ final class TermsCheck {
         return sales.getOrDefault(step, Sales.NONE);
     }
 
-    /** Each of the terms that may have held within a window, on each day that makes a difference and that it can have been. */
+    /** Each of the terms that may have held within a window, at each time that makes a difference and that it can have been. */
     private List<Rule> rules(String account, Window window) {
         List<Update> sequence = updates.getOrDefault(account, List.of());
         long first = sequence.stream().filter(update -> update.window().before(window)).mapToLong(Update::day)
@@ -227,10 +238,32 @@ final class TermsCheck {
                 .reduce(latestDay(window), Math::min);
         List<Long> saleDays = books.steps(account).stream()
                 .flatMap(steps -> salesAfter(steps.getLast()).possible().keySet().stream()).toList();
-        return termsDuring(account, window).stream().flatMap(terms -> Stream
-                .concat(Stream.of(first),
-                        saleDays.stream().flatMap(day -> Stream.of(day + terms.delayDays(), day + terms.reserveDays())))
-                .filter(day -> first <= day && day <= last).distinct().map(day -> new Rule(terms, day))).toList();
+        List<Rule> rules = new ArrayList<>();
+        clocksOf(account, first * DAY_MICROS, endOf(last)).forEach(clock -> {
+            long from = Math.max(clock.from(), first * DAY_MICROS);
+            long to = Math.min(clock.to(), endOf(last));
+            for (PayoutTerms terms : termsDuring(account, window)) {
+                Stream.concat(Stream.of(from),
+                        saleDays.stream().flatMap(day -> Stream.of(terms.delayDays(), terms.reserveDays())
+                                .map(days -> comingOfAge(clock, day, days))))
+                        .filter(now -> from <= now && now <= to).distinct()
+                        .forEach(now -> rules.add(new Rule(terms, clock, now)));
+            }
+        });
+        return rules;
+    }
+
+    private Stream<HomeClock> clocksOf(String account, long from, long to) {
+        return clocks.stream().filter(clock -> clock.from() <= to && from <= clock.to() && clock.isHome().test(account));
+    }
+
+    /** When a day's sales become so many days old. */
+    private static long comingOfAge(HomeClock clock, long day, int days) {
+        return clock.after(day * DAY_MICROS, days * DAY_MICROS);
+    }
+
+    private static long endOf(long day) {
+        return day == Long.MAX_VALUE ? day : (day + 1) * DAY_MICROS - 1;
     }
 
     /** The home's clock decides. It may have moved to any partition, and each has a clock of its own. */

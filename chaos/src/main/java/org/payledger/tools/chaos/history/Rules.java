@@ -11,18 +11,23 @@ import java.util.List;
  * @param allowance how much later than that the ledger may act, as it counts no time in which it was down
  * @param finalized whether it is known to have followed this release's rules from the start
  * @param upgrades whether it is known to have taken them up meanwhile
+ * @param clocks by which sales age
  */
 public record Rules(Duration window, Duration retention, Duration pending, Duration allowance,
-        List<HiddenStop> hiddenStops, boolean finalized, boolean upgrades) {
+        List<HiddenStop> hiddenStops, boolean finalized, boolean upgrades, List<HomeClock> clocks) {
     public static final Rules DEFAULTS = new Rules(Duration.ofDays(1), Duration.ofDays(30), Duration.ofDays(1),
-            Duration.ofHours(1), List.of(), false, false);
+            Duration.ofHours(1), List.of(), false, false, List.of(HomeClock.STEADY));
 
     public Rules asFinalized() {
-        return new Rules(window, retention, pending, allowance, hiddenStops, true, false);
+        return new Rules(window, retention, pending, allowance, hiddenStops, true, false, clocks);
     }
 
     public Rules asUpgrading() {
-        return new Rules(window, retention, pending, allowance, hiddenStops, false, true);
+        return new Rules(window, retention, pending, allowance, hiddenStops, false, true, clocks);
+    }
+
+    public Rules with(List<HomeClock> others) {
+        return new Rules(window, retention, pending, allowance, hiddenStops, finalized, upgrades, others);
     }
 
     /** Whether the window can have passed between two of the clients' times. */

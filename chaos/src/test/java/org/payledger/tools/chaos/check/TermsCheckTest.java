@@ -15,8 +15,10 @@ import static org.payledger.tools.chaos.check.Story.time;
 
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.payledger.tools.chaos.history.HomeClock;
 import org.payledger.tools.chaos.history.Listing;
 import org.payledger.tools.chaos.history.Operation;
 import org.payledger.tools.chaos.history.Operation.Funds;
@@ -70,6 +72,33 @@ final class TermsCheckTest {
     void aReadMustReleaseNothingBeforeMidnight() {
         holds(tickEverywhere(read(delaying(), 540, 540, 0, 0)));
         breaks(TERMS, tickEverywhere(read(delaying(), 540, 0, 0, 540)));
+    }
+
+    @Test
+    void aLeapOfTheHomesClockMustReleaseNothing() {
+        holds(read(afterALeap(delaying(), "shop"), 540, 540, 0, 0));
+        breaks(TERMS, read(afterALeap(delaying(), "shop"), 540, 539, 0, 1));
+        breaks(TERMS, read(afterALeap(delaying(), "shop"), 540, 0, 0, 540));
+        breaks(TERMS, read(afterALeap(reserving(), "shop"), 540, 0, 55, 485));
+        breaks(TERMS, paidOut(afterALeap(delaying(), "shop"), 1));
+        holds(notPaidOut(afterALeap(delaying(), "shop"), 1));
+    }
+
+    @Test
+    void aLeapOfAnotherShardsClockExcusesNothing() {
+        holds(read(afterALeap(delaying(), "ann"), 540, 0, 0, 540));
+        breaks(TERMS, read(afterALeap(delaying(), "ann"), 540, 540, 0, 0));
+        breaks(TRUE_REFUSALS, notPaidOut(afterALeap(delaying(), "ann"), 540));
+    }
+
+    /** A day later, which one account's home has taken for a leap and all others for a stop. */
+    private static Story afterALeap(Story story, String account) {
+        long from = TimeUnit.SECONDS.toMicros(time(3).getEpochSecond());
+        long to = from + TimeUnit.DAYS.toMicros(1);
+        long end = to + TimeUnit.MINUTES.toMicros(1);
+        return afterMidnight(story).under(Rules.DEFAULTS.with(List.of(new HomeClock(account::equals, 0, from, List.of()),
+                new HomeClock(account::equals, to, end, List.of(new HomeClock.Leap(from, to))),
+                new HomeClock(other -> !other.equals(account), 0, end, List.of()))));
     }
 
     @Test

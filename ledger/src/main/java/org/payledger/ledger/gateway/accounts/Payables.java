@@ -95,9 +95,14 @@ public final class Payables {
      * @param granted by shard, the home's counters that a part takes in before it gives
      */
     CompletableFuture<Sweep> sweep(HomeView home, IntFunction<Counters> granted, @Nullable Rank rank, long since) {
-        String id = home.id();
         PayoutTerms terms = requireNonNullElse(home.home().terms(), PayoutTerms.NONE);
-        var window = new SalesWindow(terms, PayoutTerms.dayOf(calls.clock()));
+        return sweep(home, new SalesWindow(terms, PayoutTerms.dayOf(calls.clock()), null), granted, rank, since);
+    }
+
+    /** Only the home knows of a window's extra days, so a sweep that meets them begins again. */
+    private CompletableFuture<Sweep> sweep(HomeView home, SalesWindow window, IntFunction<Counters> granted,
+            @Nullable Rank rank, long since) {
+        String id = home.id();
         return visit(home, window, link -> calls.writeUntilDone(link.shard(),
                 new Command.Dated(since, new Command.GatherSales(id, granted.apply(link.shard()), rank, window)))
                 .thenApply(Unavailable::unlessOutdated)).thenCompose(parts -> {
@@ -108,9 +113,12 @@ public final class Payables {
                     evidence.add(new Evidence.Sold(id, home.shard(), home.counters().era(), window, salesOf(parts),
                             first.parts().stream().map(part -> new Evidence.Sold.Part(part.link().shard(),
                                     part.counters(), part.sums().earned())).toList()));
-                    return read(id).thenApply(second -> {
+                    return read(id).thenCompose(second -> {
+                        SalesWindow now = second.map(reading -> reading.home.window()).orElse(window);
+                        if (window.extra() == null && now.extra() != null)
+                            return sweep(home, now, granted, rank, since);
                         second.ifPresent(reading -> evidence.add(new Evidence.Bound(id, atMost(reading, first))));
-                        return new Sweep(evidence, first);
+                        return completedFuture(new Sweep(evidence, first));
                     });
                 });
     }

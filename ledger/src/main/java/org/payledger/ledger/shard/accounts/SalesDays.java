@@ -18,6 +18,7 @@ import org.payledger.ledger.model.PayoutTerms;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.protocol.RecentSales;
 import org.payledger.ledger.protocol.SalesWindow;
+import org.payledger.ledger.shard.state.Ageing;
 import org.payledger.ledger.shard.state.Allowance;
 import org.payledger.ledger.shard.state.Header;
 import org.payledger.ledger.shard.state.RowKeys;
@@ -34,7 +35,7 @@ import org.payledger.ledger.store.Table;
  * what the part had earned before it, and the day's sales are the growth from there to the next row. A payment thus costs nothing
  * more. Anything else corrects a row: a refund that of its payment's day, and a credit that is no sale of today the latest one.
  *
- * <p>A day's row replaces that of {@value #KEPT_DAYS} days before, so none is ever deleted.
+ * <p>A day's row replaces that of {@value #KEPT_DAYS} {@linkplain DayNumbers numbers} before, so none is ever deleted.
  */
 public final class SalesDays {
     public static final int KEPT_DAYS = 200;
@@ -54,6 +55,7 @@ public final class SalesDays {
     private final AccountBook book;
     private final Encoder key = new Encoder(64);
     private long since;
+    private DayNumbers numbers;
 
     SalesDays(Store store, Header header, AccountBook book) {
         this.store = store;
@@ -61,6 +63,19 @@ public final class SalesDays {
         this.book = book;
         rows = new Rows<>(store, Table.SALES, DAYS);
         since = since(store);
+        numbers = DayNumbers.in(store);
+    }
+
+    public DayNumbers numbers() {
+        return numbers;
+    }
+
+    /** Called before the clock moves to a time. */
+    public void advance(long time) {
+        long today = PayoutTerms.dayOf(header.clock);
+        if (PayoutTerms.dayOf(time) > today + 1 && header.follows(RuleVersion.V0_9)
+                && header.clock >= Ageing.BEFORE_ANY_LEDGER)
+            numbers = numbers.skip(today, PayoutTerms.dayOf(time), store);
     }
 
     /** The time before which no payment is a sale. */
@@ -90,7 +105,7 @@ public final class SalesDays {
         rows.encoder().writeLong(today);
         merchant.writeEarned(rows.encoder());
         rows.encoder().writeRaw(NO_CORRECTION, 0, NO_CORRECTION.length);
-        writeKey(key, merchant.bytes, merchant.keyLength, today);
+        writeKey(key, merchant.bytes, merchant.keyLength, numbers.placeOf(today));
         rows.putEncoded(key.array(), key.size());
     }
 
@@ -129,10 +144,10 @@ public final class SalesDays {
     private void correct(Account merchant, long time, long amount) {
         if (amount == 0 || time < since || !header.follows(RuleVersion.V0_8)) return;
         long day = PayoutTerms.dayOf(time);
-        byte[] place = key(merchant.key(), day);
+        byte[] place = key(merchant.key(), day, numbers);
         Day row = rows.get(place);
-        if (row == null) return;
-        Checks.invariant(row.day % KEPT_DAYS == day % KEPT_DAYS, "a day of sales lies in its own place", merchant);
+        if (row == null || !numbers.remembers(row.day)) return;
+        Checks.invariant(numbers.placeOf(row.day) == numbers.placeOf(day), "a day of sales lies in its own place", merchant);
         if (row.day == day)
             rows.put(place, new Day(day, row.earnedBefore, row.correction.add(Exact.valueOf(amount))));
     }
@@ -143,7 +158,7 @@ public final class SalesDays {
     }
 
     RecentSales within(Account part, SalesWindow window) {
-        NavigableMap<Long, Exact> days = byDay(store, part.key(), part.sums().earned());
+        NavigableMap<Long, Exact> days = byDay(store, numbers, part.key(), part.sums().earned());
         if (header.follows(RuleVersion.V0_9)) header.allowance.spend(days.size() / DAYS_PER_ROW, KEPT_DAYS);
         RecentSales sum = RecentSales.NONE;
         for (Map.Entry<Long, Exact> sold : days.entrySet()) {
@@ -158,7 +173,7 @@ public final class SalesDays {
      *
      * @param earned what it has earned by now
      */
-    public static NavigableMap<Long, Exact> byDay(StoreReader store, byte[] accountKey, Exact earned) {
+    public static NavigableMap<Long, Exact> byDay(StoreReader store, DayNumbers numbers, byte[] accountKey, Exact earned) {
         byte[] prefix = prefix(accountKey);
         List<Day> days = new ArrayList<>();
         store.scan(Table.SALES, prefix,
@@ -167,7 +182,7 @@ public final class SalesDays {
         NavigableMap<Long, Exact> sales = new TreeMap<>();
         Exact after = earned;
         for (Day row : days) {
-            if (row.day <= days.getFirst().day - KEPT_DAYS) break;
+            if (numbers.of(row.day) <= numbers.of(days.getFirst().day) - KEPT_DAYS) break;
             sales.put(row.day, after.subtract(row.earnedBefore).add(row.correction));
             after = row.earnedBefore;
         }
@@ -179,16 +194,16 @@ public final class SalesDays {
         return Arrays.copyOf(accountKey, accountKey.length + 1);
     }
 
-    public static byte[] key(byte[] accountKey, long day) {
+    public static byte[] key(byte[] accountKey, long day, DayNumbers numbers) {
         var key = new Encoder(accountKey.length + 2);
-        writeKey(key, accountKey, accountKey.length, day);
+        writeKey(key, accountKey, accountKey.length, numbers.placeOf(day));
         return key.take();
     }
 
-    private static void writeKey(Encoder key, byte[] accountKey, int length, long day) {
+    private static void writeKey(Encoder key, byte[] accountKey, int length, int place) {
         key.truncate(0);
         key.writeRaw(accountKey, 0, length);
         key.writeByte(0);
-        key.writeByte((int) (day % KEPT_DAYS));
+        key.writeByte(place);
     }
 }

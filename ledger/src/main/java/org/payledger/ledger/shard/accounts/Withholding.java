@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Exact;
 import org.payledger.ledger.model.PayoutTerms;
@@ -16,18 +17,23 @@ import org.payledger.ledger.protocol.SalesWindow;
 import org.payledger.ledger.shard.state.Header;
 import org.payledger.ledger.shard.state.OwnedSlots;
 import org.payledger.ledger.shard.state.RuleVersion;
+import org.payledger.ledger.shard.time.FalseTime;
+import org.payledger.ledger.store.Store;
 
 /**
  * A shard's side of payout terms. Only a merchant's home knows them. Before a debit that they limit, the gateway takes every part's
  * rights home, and each part reports its recent sales in the same step. The home then keeps back what the terms withhold.
  */
 public final class Withholding {
+    public final FalseTime falseTime;
+
     private final Header header;
     private final OwnedSlots ownedSlots;
     private final AccountBook book;
     private final SalesDays sales;
 
-    Withholding(Header header, OwnedSlots ownedSlots, AccountBook book, SalesDays sales) {
+    Withholding(Store store, Header header, OwnedSlots ownedSlots, AccountBook book, SalesDays sales) {
+        falseTime = new FalseTime(store, header);
         this.header = header;
         this.ownedSlots = ownedSlots;
         this.book = book;
@@ -76,8 +82,16 @@ public final class Withholding {
     }
 
     private SalesWindow windowOf(Account home) {
-        return new SalesWindow(Objects.requireNonNullElse(home.terms(), PayoutTerms.NONE),
-                PayoutTerms.dayOf(header.clock));
+        PayoutTerms terms = Objects.requireNonNullElse(home.terms(), PayoutTerms.NONE);
+        var extra = new SalesWindow.ExtraDays(falseDaysIn(terms.delayDays()), falseDaysIn(terms.reserveDays()));
+        return new SalesWindow(terms, PayoutTerms.dayOf(header.clock),
+                extra.equals(SalesWindow.ExtraDays.NONE) ? null : extra);
+    }
+
+    /** How many more of the ledger's days have begun within so many real ones. */
+    private long falseDaysIn(int days) {
+        long span = TimeUnit.DAYS.toMicros(days);
+        return PayoutTerms.dayOf(header.clock - span) - PayoutTerms.dayOf(falseTime.ago(span));
     }
 
     /** The latest reports, unless the terms or the day have changed since, or the home has moved. */
@@ -86,15 +100,16 @@ public final class Withholding {
             if (!(item instanceof Evidence.Sold reports) || !item.account().equals(home.id())) continue;
             boolean holds = reports.home() == ownedSlots.shard && reports.era() == home.counters().era()
                     && reports.window().terms().equals(home.terms())
-                    && isCurrent(reports.window());
+                    && isCurrent(reports.window(), home);
             return holds ? reports : null;
         }
         return null;
     }
 
     /** Earlier rules took an earlier day's reports too, and so judged the parts' sales by another day than the home's. */
-    private boolean isCurrent(SalesWindow window) {
-        long today = PayoutTerms.dayOf(header.clock);
-        return header.follows(RuleVersion.V0_9) ? window.today() == today : window.today() <= today;
+    private boolean isCurrent(SalesWindow window, Account home) {
+        return header.follows(RuleVersion.V0_9)
+                ? window.equals(windowOf(home))
+                : window.today() <= PayoutTerms.dayOf(header.clock);
     }
 }

@@ -27,6 +27,7 @@ import org.payledger.ledger.shard.state.ResendingGate;
 import org.payledger.ledger.shard.state.RowKeys;
 import org.payledger.ledger.shard.state.Rows;
 import org.payledger.ledger.shard.state.RuleVersion;
+import org.payledger.ledger.shard.time.FalseTime;
 import org.payledger.ledger.shard.time.InheritedGaps;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
@@ -38,6 +39,7 @@ public final class Arrivals {
     private final Header header;
     private final OwnedSlots ownedSlots;
     private final MovingHomes moving;
+    private final FalseTime falseTime;
     private final KeyBook keys;
     private final KeyUses uses;
     private final EarlyNotices early;
@@ -66,6 +68,7 @@ public final class Arrivals {
         intakes = new Intakes(store, ownedSlots, keys, bundles, recovery, milestones);
         inherited = new InheritedGaps(store, header);
         arrived = new Rows<>(store, Table.REGISTERS, Rows.Present.class);
+        falseTime = postings.withholding.falseTime;
         moving = new MovingHomes(header, ownedSlots, book, postings);
         registers = new Registers(store);
         resending = new ResendingGate(store, header);
@@ -109,6 +112,7 @@ public final class Arrivals {
                 case Parcel.OfHome home -> moving.promote(home, move.source());
                 case Parcel.OfGaps gaps -> {
                     inherited.take(gaps.gaps());
+                    if (gaps.leaps() != null) falseTime.allowFor(gaps.leaps());
                     if (!hasForgottenAsMuch(command)) passed.note(move, keys.horizon());
                 }
                 case Parcel.OfImportedHorizon(long time) -> header.ageing.forgetBefore(time);

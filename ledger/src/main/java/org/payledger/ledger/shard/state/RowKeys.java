@@ -64,6 +64,8 @@ public final class RowKeys {
     /** The first time of cluster version 8, if the shard had earlier records. */
     public static final byte[] SALES_SINCE = {'S'};
     public static final byte[] PENDING_FEES = {'S', 'p'};
+    public static final byte[] DAY_NUMBERS = {'S', 'd'};
+    public static final byte[] FALSE_TIME = {'S', 't'};
     public static final byte[] RIVAL_DEBITS = {'T', 'r'};
     public static final byte[] PASSED_RESERVATIONS = {'P'};
     public static final byte[] WAITED_FAILURES = {'f'};

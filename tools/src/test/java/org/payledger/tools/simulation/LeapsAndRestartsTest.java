@@ -1,0 +1,75 @@
+package org.payledger.tools.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.ledger.model.Metadata;
+import org.payledger.ledger.model.Operation;
+import org.payledger.ledger.model.PayoutTerms;
+
+/** A shop with a delay of two days has just sold, and the clocks are three days later. */
+final class LeapsAndRestartsTest extends LedgerTimeScript {
+    private static final Duration LEAP = Duration.ofDays(3);
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void aLeapReleasesNothingThoughNodesRestartAfterIt(int restarts) {
+        Cluster cluster = sold();
+        shiftClocks(cluster, LEAP);
+        for (int id = 0; id < restarts; id++) {
+            cluster.scheduler.runFor(Duration.ofSeconds(5));
+            cluster.machine(id).kill();
+            started(cluster);
+        }
+        assertThat(delayedOnceConfirmed(cluster)).isEqualTo(10);
+    }
+
+    @Test
+    void norIfAllLosePowerAfterIt() {
+        Cluster cluster = sold();
+        shiftClocks(cluster, LEAP);
+        cluster.scheduler.runFor(Duration.ofSeconds(5));
+        cluster.ids().forEach(id -> cluster.machine(id).losePower());
+        assertThat(delayedOnceConfirmed(started(cluster))).isEqualTo(10);
+    }
+
+    @Test
+    void norDoesALeapWhileOnlyTheProcessesAreStopped() {
+        Cluster cluster = sold();
+        cluster.ids().forEach(id -> cluster.machine(id).kill());
+        shiftClocks(cluster, LEAP);
+        assertThat(delayedOnceConfirmed(started(cluster))).isEqualTo(10);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRealStopCounts(boolean losesPower) {
+        Cluster cluster = sold();
+        for (int id : List.of(0, 1, 2)) {
+            if (losesPower) cluster.machine(id).losePower();
+            else cluster.machine(id).kill();
+        }
+        cluster.scheduler.runFor(LEAP);
+        assertThat(delayedOnceConfirmed(started(cluster))).isZero();
+    }
+
+    private Cluster sold() {
+        Cluster cluster = started(Plan.calm());
+        openAccounts(cluster);
+        assertApplied(cluster, "terms", new Operation.SetTerms("shop", new PayoutTerms(2, 0, 0), Metadata.NONE));
+        assertApplied(cluster, "sale", captureOf(cluster, "hold", 60));
+        cluster.scheduler.runFor(Duration.ofSeconds(2));
+        return cluster;
+    }
+
+    private static long delayedOnceConfirmed(Cluster cluster) {
+        cluster.scheduler.runFor(Duration.ofSeconds(3));
+        call(cluster, gateway -> gateway.advanceTime(cluster.machine(0).wallMicros()));
+        call(cluster, gateway -> gateway.confirmClocks());
+        return call(cluster, gateway -> gateway.payable("shop")).orElseThrow().delayed().longValueExact();
+    }
+}
