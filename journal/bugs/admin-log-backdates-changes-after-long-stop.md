@@ -16,5 +16,4 @@ the first that it needs. Indexing them by their date would have hidden them unti
 
 **Cost.** A listing's first page asks each shard one more question.
 
-**A bug of the fix, still open.** A second tester, a model, started the nodes with clocks a year fast, created a key, and corrected the clocks. The entry keeps its date, so the log is
-out of order, and a collector that polls from the last time it saw gets nothing for a year. The entry should show both times (`AdministrativeLogTest.theirTimesAreInOrderThoughTheClocksWereWrong`).
+**A bug of the fix.** [The log kept a wrong date](admin-log-keeps-a-wrong-date.md), so it now shows that date beside ledger time.

@@ -299,6 +299,7 @@ class FirstAnswer(TypedDict):
 
 class AdminLogEntry(TypedDict):
     time: str
+    clock: NotRequired[str]
     actor: NotRequired[str]
     action: str
     subject: str

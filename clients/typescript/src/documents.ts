@@ -279,6 +279,8 @@ export interface FirstAnswer {
 
 export interface AdminLogEntry {
   time: string;
+  /** What the nodes' clocks said, if ledger time had not followed them. */
+  clock?: string;
   /** The id of the API key that asked for it. */
   actor?: string;
   action: string;

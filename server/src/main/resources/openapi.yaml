@@ -2056,6 +2056,7 @@ components:
       required: [time, action, subject]
       properties:
         time: {$ref: '#/components/schemas/Time'}
+        clock: {$ref: '#/components/schemas/Time', description: 'What the nodes'' clocks said, if ledger time had not followed them.'}
         actor: {$ref: '#/components/schemas/Actor', description: Absent for a node that joined with a token.}
         action: {type: string, description: Such as `api_key.create`. Later releases may add more.}
         subject: {type: string}

@@ -22,7 +22,8 @@ async function logTable(keys, from) {
   const named = text => [id(text), names.has(text) && ` (${names.get(text)})`];
   const fetchPage = cursor => get('/v1/admin_log', { from, cursor, limit: 100 });
   return pagedTable(['Time (UTC)', 'API key', 'Action', 'Subject'], await fetchPage(), fetchPage,
-    entry => [time(entry.time), entry.actor ? named(entry.actor) : '', words(entry.action), named(entry.subject)],
+    entry => [entry.clock ? [time(entry.time), ', by the clocks ', time(entry.clock)] : time(entry.time),
+      entry.actor ? named(entry.actor) : '', words(entry.action), named(entry.subject)],
     'Nothing was changed.');
 }
 

@@ -27,7 +27,8 @@ public final class AdminLogCommand implements Runnable {
 
     @Override
     public void run() {
-        output.list(List.of("time", "actor", "action", "subject"), cluster.client().adminLog(from), entry -> List
-                .of(entry.time(), Objects.requireNonNullElse(entry.actor(), ""), entry.action(), entry.subject()));
+        output.list(List.of("time", "actor", "action", "subject", "clock"), cluster.client().adminLog(from),
+                entry -> List.of(entry.time(), Objects.requireNonNullElse(entry.actor(), ""), entry.action(),
+                        entry.subject(), Objects.requireNonNullElse(entry.clock(), "")));
     }
 }

@@ -189,7 +189,7 @@ public sealed interface Cause {
             this(action, subject, null);
         }
 
-        /** When an entry of the administrative log was made. */
+        /** When an entry of the administrative log was made, if the clocks were right. */
         public static long timeOf(Recorded entry) {
             return entry.cause() instanceof Administration act && act.date != null ? act.date : entry.time();
         }

@@ -7,7 +7,6 @@ import org.junit.jupiter.api.Test;
 import org.payledger.ledger.model.Act;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Recorded;
-import org.payledger.testkit.KnownIssue;
 
 /** Acts that are logged while ledger time waits for the clocks to be checked after a stop of three days. */
 final class AdministrativeLogTest extends LedgerScript {
@@ -47,14 +46,18 @@ final class AdministrativeLogTest extends LedgerScript {
     }
 
     @Test
-    @KnownIssue(symptom = "the times that the log shows")
-    void theirTimesAreInOrderThoughTheClocksWereWrong() {
+    void aReaderThatGoesOnFromTheLastTimeGetsEachEntryOnceThoughTheClocksWereWrong() {
+        long seen = lastTime();
         for (int shard = 0; shard < 4; shard++)
             world.setDate(shard, 0);
         log("corrected");
+        assertThat(subjectsAfter(seen)).containsExactly("corrected");
+        assertThat(subjectsAfter(lastTime())).isEmpty();
+    }
+
+    private long lastTime() {
         List<Recorded> rows = all(cursor -> gateway.searches().administration(0, cursor, 1));
-        assertThat(rows.stream().map(Cause.Administration::timeOf).toList()).as("the times that the log shows")
-                .isSorted();
+        return rows.getLast().time();
     }
 
     private void log(String subject) {

@@ -47,8 +47,9 @@ final class AuditorRoutes {
                     case DEBITS_BLOCKED -> "account.block";
                 }, update.account())
                 : (Cause.Administration) recorded.cause();
-        Documents.actor(json.startObject().field("time", Times.format(Cause.Administration.timeOf(recorded))), recorded)
-                .field("action", act.action()).field("subject", act.subject()).endObject();
+        json.startObject().field("time", Times.format(recorded.time()));
+        if (act.date() != null) json.field("clock", Times.format(act.date()));
+        Documents.actor(json, recorded).field("action", act.action()).field("subject", act.subject()).endObject();
     }
 
     private static CompletableFuture<Response> heads(Request request) {

@@ -75,14 +75,24 @@ public final class Searches {
                 .thenCompose(from -> page(from, limit, row -> reference.equals(row.cause().reference())));
     }
 
-    /** The administrative log after a time, oldest first. */
+    /**
+     * The administrative log after a time, oldest first. An act with a date of its own also counts as made then, unless the time is
+     * that of an entry, as when a reader goes on from the last that it has seen.
+     */
     public CompletableFuture<Page<Recorded>> administration(long after, @Nullable String cursor, int limit) {
         return start(SearchBy.ADMINISTRATION, "", false, cursor).thenCompose(from -> {
             if (from.time > after || from.after != null) return completedFuture(from);
-            return firstDatedAfter(from.with(Cause.Administration.DATED, null), after).thenApply(
-                    time -> time > after ? from.past(after) : from.past(time - 1).with(from.text, after));
+            return firstDatedAfter(from.with(Cause.Administration.DATED, null), after).thenCompose(time -> time > after
+                    ? completedFuture(from.past(after))
+                    : hasEntryAt(from, after)
+                            .thenApply(has -> has ? from.past(after) : from.past(time - 1).with(from.text, after)));
         }).thenCompose(from -> page(from, limit,
                 row -> Cause.Administration.timeOf(row) > Math.max(after, from.after == null ? 0 : from.after)));
+    }
+
+    private CompletableFuture<Boolean> hasEntryAt(Cursor from, long time) {
+        return page(from.past(time - 1), 1, _ -> true)
+                .thenApply(page -> page.data().stream().anyMatch(row -> row.time() == time));
     }
 
     /** The ledger time of the first act whose own date is after a time, or the largest if there is none. Such acts are few. */
