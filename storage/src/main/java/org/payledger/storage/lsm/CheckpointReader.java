@@ -3,6 +3,7 @@ package org.payledger.storage.lsm;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -97,7 +98,8 @@ public final class CheckpointReader implements StoreReader, AutoCloseable {
         Run run = open.get(info);
         if (run != null) return run;
         Path file = checkpoint.resolve(info.file());
-        if (Stub.replaces(file)) throw new IOException("a restore has yet to fetch " + info.file());
+        if (Files.notExists(file) && Stub.standsFor(file))
+            throw new IOException("a restore has yet to fetch " + info.file());
         run = Run.alone(file, info);
         open.put(info, run);
         return run;

@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import org.payledger.storage.DamagedStore;
@@ -84,7 +85,7 @@ final class StoreDirectory {
             for (RunInfo info : manifest.runs()) {
                 Path file = source.resolve(info.file());
                 if (source.equals(home)) runs.add(open(info));
-                else if (Stub.replaces(file)) runs.add(fetch(info, file));
+                else if (Stub.standsFor(file)) runs.add(fetch(info, file));
                 else
                     runs.add(adopt(info, file, checked.checksumOf(source, info.file()).isPresent()));
             }
@@ -111,22 +112,35 @@ final class StoreDirectory {
         return run;
     }
 
-    /** Takes a run of which a checkpoint has only the stub. It may have arrived here since, and then stays if it is sound. */
+    /**
+     * Takes a run of which a checkpoint lists only the stub, and leaves a link beside that. A merge may delete this directory's copy
+     * before there is a later checkpoint, and the next start must not need the source again.
+     */
     private Run fetch(RunInfo info, Path source) throws IOException {
-        try {
-            if (Files.exists(pathOf(info))) {
-                Run.verify(pathOf(info), info);
-                return open(info);
-            }
-        } catch (DamagedStore | UncheckedIOException e) {
-            LOG.warn("{} will be fetched again: {}", pathOf(info), e.getMessage());
-        }
+        if (isSound(source, info)) return adopt(info, source, true);
         Path copy = newRunFile("arriving");
         try {
-            Stub.fetch(source, info, storage.remote, copy);
-            return adopt(info, copy, true);
+            if (isSound(pathOf(info), info)) Files.createLink(copy, pathOf(info));
+            else
+                Stub.fetch(source, info, storage.remote, copy);
+            Disk.sync(copy);
+            Files.deleteIfExists(source);
+            Files.createLink(source, copy);
+            Disk.sync(Objects.requireNonNull(source.getParent()));
+            return adopt(info, source, true);
         } finally {
             Files.deleteIfExists(copy);
+        }
+    }
+
+    private static boolean isSound(Path file, RunInfo info) throws IOException {
+        if (Files.notExists(file)) return false;
+        try {
+            Run.verify(file, info);
+            return true;
+        } catch (DamagedStore | UncheckedIOException e) {
+            LOG.warn("{} will be fetched again: {}", file, e.getMessage());
+            return false;
         }
     }
 

@@ -27,9 +27,9 @@ final class Stub {
 
     private Stub() {}
 
-    /** Whether a run's file is missing, and a stub stands in for it. */
-    static boolean replaces(Path run) {
-        return Files.notExists(run) && Files.exists(beside(run));
+    /** Whether a stub stands in for a run, which may have been fetched since. */
+    static boolean standsFor(Path run) {
+        return Files.exists(beside(run));
     }
 
     /** Copies the run that a stub replaces to a file, and checks all of it. A bad source says nothing against this disk. */

@@ -13,6 +13,10 @@ import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.simulator.disk.Crash;
+import org.payledger.storage.DamagedStore;
 import org.payledger.storage.Model;
 import org.payledger.storage.files.Disk;
 import org.payledger.storage.lsm.run.RunInfo;
@@ -67,6 +71,75 @@ final class StubTest {
         assertThatThrownBy(() -> sim.openAt("stubs", "store")).hasMessageContaining("yet to fetch there/" + name);
         bytes[0] ^= 1;
         model.assertHeldBy(sim.openAt("stubs", "store"));
+    }
+
+    @Test
+    void norOnceItHasMergedTheRunsAway() throws IOException {
+        LsmStore store = sim.openAt("stubs", "store");
+        Model later = model.copy();
+        for (int round = 1; round <= 6; round++) {
+            later.exercise(store, new Random(round), 3_000);
+            sim.await(store.checkpoint(round, sim.path("draft-" + round)));
+            sim.settle(store);
+        }
+        assertThat(source.keySet()).anyMatch(name -> Files.notExists(sim.path("store").resolve(name)));
+        source.clear();
+        restart();
+        model.assertHeldBy(sim.openAt("stubs", "store"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDamagedStubIsDamageOfTheDisk(boolean isCutShort) throws IOException {
+        Path stub = sim.path("stubs").resolve(source.firstKey() + Stub.SUFFIX);
+        byte[] bytes = Files.readAllBytes(stub);
+        bytes[bytes.length - 6] ^= 1;
+        Files.write(stub, isCutShort ? Arrays.copyOf(bytes, 3) : bytes);
+        assertThatThrownBy(() -> sim.openAt("stubs", "store")).isInstanceOf(DamagedStore.class);
+    }
+
+    @Test
+    void aStubsOwnFilterIsNeverUsed() throws IOException {
+        rot(sim.path("stubs").resolve(source.firstKey() + Stub.SUFFIX));
+        model.assertHeldBy(sim.openAt("stubs", "store"));
+    }
+
+    @Test
+    void aFileThatHasRottedSinceItArrivedIsFetchedAgain() throws IOException {
+        sim.openAt("stubs", "store");
+        String name = source.firstKey();
+        byte[] sound = requireNonNull(source.get(name));
+        rot(sim.path("store").resolve(name));
+        source.clear();
+        restart();
+        assertThatThrownBy(() -> sim.openAt("stubs", "store")).hasMessageContaining("yet to fetch there/" + name);
+        source.put(name, sound);
+        model.assertHeldBy(sim.openAt("stubs", "store"));
+    }
+
+    @Test
+    void aLossOfPowerAtAnyStepOfTheFetchLosesNothing() {
+        boolean hasOpened = false;
+        for (int steps = 1; !hasOpened; steps++) {
+            String store = "store-" + steps;
+            sim.machine.crashAfter(steps, true);
+            try {
+                sim.openAt("stubs", store);
+                hasOpened = sim.machine.process() != null;
+            } catch (Crash _) {
+                assertThat(sim.machine.process()).isNull();
+            }
+            sim.machine.losePower();
+            sim.start();
+            model.assertHeldBy(sim.openAt("stubs", store));
+            restart();
+        }
+    }
+
+    private static void rot(Path file) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[5] ^= 1;
+        Files.write(file, bytes);
     }
 
     private void restart() {
