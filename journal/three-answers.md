@@ -42,6 +42,11 @@ That is no condition of its election, and shares 3 s with its reading of the fen
 The first build gave the note its own 3 s, after a reading and a comparison that each had theirs. Beside a bucket that took a second for each request, no try finished all three, and the shard never started.
 They are now one piece of work, which outlasts a try. Only the last listing of the fences has a limit.
 
+**An election after `skip-archive` needs no note of its own.** A tester (a model) asked about that. The waiver is used only when the inquiry has not cleared the election in time, and the inquiry goes on without a limit. If
+the archive is merely slow, it writes the note when it gets there. Otherwise the archive cannot be read, cannot be written, or is not known to be the cluster's, and a note would fail or land in the wrong place. Once it is back, the leader's next
+upload is the same sign of life, and its next reading of the fences stops it. What is missed is a shard that wakes, pays and dies without ever reaching the archive, while a fence is being made. No note can cover that, and
+the operator who skips the archive has vouched that no such thing is under way. This is an argument, and no test shows it.
+
 The other option was to hold answers back until the new leader's first upload. It would put the archive on the payment path, and that upload can wait 30 s for a peer's log.
 
 **Cost.** Three listings, a write and a deletion for such an election. After a full stop, a shard now also waits for an archive that can be read and not written.

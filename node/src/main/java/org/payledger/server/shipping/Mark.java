@@ -25,8 +25,10 @@ import org.payledger.server.volumes.VolumeFiles;
  * A place in a leader's log at which a chunk can end, with what the shard was like there.
  *
  * @param revoked the hashes of revoked API keys, which only shard 0 has
+ * @param isHeldBack whether the standing's time stops before a write that has yet to be confirmed
  */
-record Mark(LogMark log, Standing standing, Supplier<List<String>> revoked, long takenNanos) {
+record Mark(LogMark log, Standing standing, Supplier<List<String>> revoked, long takenNanos,
+        boolean isHeldBack) {
     /** Call it between two entries, on the replica's loop. */
     static Mark of(ShardHost host, Shard shard, StoreReader store, ClusterMap map) {
         ShardStatus status = shard.status();
@@ -44,6 +46,6 @@ record Mark(LogMark log, Standing standing, Supplier<List<String>> revoked, long
                 namesVolume ? VolumeFiles.Name.of(catalogue.volumeOf(catalogue.floor())) : null);
         return new Mark(host.replica().appliedLog().end(), standing,
                 () -> keys == null ? List.of() : KeyTable.of(Codec.of(Register.class).decode(keys)).revoked(),
-                host.loop().nanoTime());
+                host.loop().nanoTime(), timeMicros < shard.clock());
     }
 }

@@ -76,6 +76,8 @@ final class Shipper {
     private long surveyedNanos;
     private long dueNanos;
     private long freshNanos;
+    /** How far a restore reached then. */
+    private long freshMicros;
     private @Nullable Long lackingSince;
     private long lackedAfter = -1;
     /** Of the last entry that it has uploaded itself. */
@@ -132,6 +134,7 @@ final class Shipper {
         if (failure != null) return failure;
         if (ranking.isOutranked())
             return "another copy of the shard, from before or after a forced quorum, writes there";
+        if (!marks.isEmpty() && isStuckAt(marks.getLast())) return "a restore stops before a write that has not been confirmed";
         Tail known = tail;
         if (known != null && known.last > marks.getLast().log().index())
             return "it holds more of the log than the leader has";
@@ -260,7 +263,7 @@ final class Shipper {
                     if (!entries.isEmpty() && !isUnused)
                         return mayFollow(from).thenCompose(_ -> upload(from, entries, latest));
                     if (latest.standing().timeMicros() == 0 || from.last == latest.log().index())
-                        freshNanos = latest.takenNanos();
+                        caughtUpWith(latest);
                     return CompletableFuture.completedFuture(false);
                 });
     }
@@ -340,8 +343,19 @@ final class Shipper {
         List<Checkpoint.Name> checkpoints = added != null ? List.of(added) : checkpointsOf(next);
         show(Stream.concat(extents.stream().filter(extent -> !extent.stretch().equals(stretch)),
                 Stream.of(new Extent(stretch, checkpoints, head, null))).toList());
-        if (reached != null && !checkpoints.isEmpty() && !ranking.isOutranked()) freshNanos = reached.takenNanos();
+        if (reached != null && !checkpoints.isEmpty() && !ranking.isOutranked()) caughtUpWith(reached);
         marks.subList(0, marks.size() - 1).removeIf(mark -> mark.log().index() <= head.last());
+    }
+
+    /** Log that lies behind an unconfirmed write takes a restore no further. */
+    private void caughtUpWith(Mark mark) {
+        if (isStuckAt(mark)) return;
+        freshNanos = mark.takenNanos();
+        freshMicros = mark.standing().timeMicros();
+    }
+
+    private boolean isStuckAt(Mark mark) {
+        return mark.isHeldBack() && mark.standing().timeMicros() == freshMicros;
     }
 
     private void tellReplicas(Tail end, Mark latest) {

@@ -168,6 +168,9 @@ final class UntriedRowsTest extends DivergenceScript {
 
         assertThat(ArchiveScript.balanceAt(cluster.bucket.store, newest, _ -> {})).as("the payee's restored balance")
                 .isEqualTo(1_000);
+        cluster.scheduler.runFor(Duration.ofSeconds(10));
+        assertThat(cluster.running().stream().flatMap(node -> node.report().problems().stream())).as("%s", cluster)
+                .anyMatch(problem -> problem.matches("The archive is [0-9]+ s behind.*has not been confirmed"));
     }
 
     @Test
