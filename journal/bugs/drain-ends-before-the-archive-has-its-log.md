@@ -7,12 +7,12 @@ its times could never be restored.
 
 **Cause.** The map removed a node as soon as no shard listed it. The node kept its replica for the archive, but nothing waited for that.
 
-**Fix.** From cluster version 9, in a cluster with an archive, shard 0's leader removes a drained node once it reports no replica or misses three surveys (`Drains`). The node deletes a replica
+**Fix.** From cluster version 9, in a cluster with an archive, shard 0's leader removes a drained node once it reports no replica (`Drains`). The node deletes a replica
 when the archive has its log, or after an hour, as before. `cluster drain`, `cluster wait` and `settled` all follow the map, so all of them wait.
 
-**Not built.** Waiting in the command alone, which would leave out replacements and users of the API. Waiting for a node that is down, since most replaced nodes never return.
+**Not built.** Waiting in the command alone, which would leave out replacements and users of the API.
 
-**Test.** `ArchiveIdentityTest.nodesThatAreSwitchedOffOnceTheyAreRemovedLeaveNoGap`, and `aDrainedNodeThatIsDownIsNotWaitedFor`. Their helper used to await a settled map during the outage,
+**Test.** `ArchiveIdentityTest.nodesThatAreSwitchedOffOnceTheyAreRemovedLeaveNoGap`. Its helper used to await a settled map during the outage,
 which was the bug. It now awaits settled shards.
 
 **Cost.** A drain takes a moment longer, and up to an hour longer while the archive is down.
@@ -20,4 +20,7 @@ which was the bug. It now awaits settled shards.
 **A bug of the fix.** A second tester, a model, drained a node whose disk hung. Its first deletion never ended, so it kept its other replicas, and was never removed. The sweep no
 longer waits for a deletion, and a halted replica counts as down (`HungDrainTest`).
 
-**What is left.** A draining node that is paused for four seconds counts as down, and its drain ends. A longer silence should be required.
+**Another bug of the fix.** A node that missed three surveys counted as down, and was removed at once. So a pause of four seconds during an outage of the archive ended its drain. The same tester found that.
+A longer silence would only have moved the limit. Now a node that is silent, or has halted, is removed when the shards' leaders report that the archive has passed the time at which it left, or after
+the same hour. That takes a few seconds with a sound archive. It is the whole hour if the archive or a shard stays down, and a new leader of shard 0 begins the hour again.
+`ArchiveIdentityTest.norDoNodesThatAreSilentForAWhile` shows it. An earlier test demanded the removal of a silent node during an outage, which was this bug. Two tests now demand it once the archive is back, and after the hour.

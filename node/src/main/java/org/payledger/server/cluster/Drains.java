@@ -1,46 +1,95 @@
 package org.payledger.server.cluster;
 
+import static java.util.Objects.requireNonNull;
 import static org.payledger.server.cluster.Chore.DONE;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
+import java.util.function.Supplier;
 import org.payledger.consensus.ReplicaStatus.Phase;
 
 /**
  * Ends the drains of a cluster with an archive, on the leader of shard 0. A node that has left its shards may alone have log that the
  * archive lacks, and its operator switches it off once it is removed. So it is removed only when it has deleted its
- * {@link Leftovers}, or is down. It belongs to the cluster's loop.
+ * {@link Leftovers}. One that cannot say so may come back, and stays until the archive has passed the time at which it left, or for as
+ * long as it would keep them. It belongs to the cluster's loop.
  */
 public final class Drains {
     public static final Duration PERIOD = Duration.ofMillis(250);
 
+    /** Every node is asked about the archive, so that is done less often. */
+    private static final long ARCHIVE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    /** A ledger time by which a node had left its shards, and when that was. */
+    private record Left(long micros, long nanos) {}
+
     private final ClusterContext node;
     private final BooleanSupplier leads;
+    private final Supplier<CompletableFuture<Long>> ledgerTime;
+    private final Map<Integer, Left> left = new TreeMap<>();
+    private long askNanos;
 
-    public Drains(ClusterContext node, BooleanSupplier leads) {
+    public Drains(ClusterContext node, BooleanSupplier leads, Supplier<CompletableFuture<Long>> ledgerTime) {
         this.node = node;
         this.leads = leads;
+        this.ledgerTime = ledgerTime;
+        askNanos = node.loop().nanoTime();
     }
 
     public CompletableFuture<?> run(Census census) {
-        if (!leads.getAsBoolean() || node.maps().isRegisterOverruled()) return DONE;
         List<Integer> relieved = node.map().relieved();
-        if (relieved.isEmpty()) return DONE;
+        left.keySet().retainAll(relieved);
+        if (relieved.isEmpty() || !leads.getAsBoolean() || node.maps().isRegisterOverruled()) return DONE;
         return census.survey(relieved).thenComposeAsync(reports -> {
-            List<Integer> unheard = relieved.stream()
-                    .filter(id -> reports.stream().noneMatch(report -> report.node() == id)).toList();
-            var empty = reports.stream().filter(Drains::runsNoReplica).map(NodeReport::node).toList();
-            return node.gossip().silentAmong(unheard).thenComposeAsync(
-                    down -> remove(Stream.concat(empty.stream(), down.stream()).toList()), node.loop());
+            List<Integer> empty = reports.stream().filter(report -> report.replicas().isEmpty()).map(NodeReport::node)
+                    .toList();
+            List<Integer> down = relieved.stream()
+                    .filter(id -> reports.stream().noneMatch(report -> report.node() == id && !hasHalted(report)))
+                    .toList();
+            return remove(empty).thenComposeAsync(_ -> removeIfNeedless(down, census), node.loop());
         }, node.loop());
     }
 
-    /** A replica that has halted, as on a hung disk, is as good as down. */
-    private static boolean runsNoReplica(NodeReport report) {
-        return report.replicas().stream().allMatch(replica -> replica.phase() == Phase.HALTED);
+    /** As on a hung disk. It will delete nothing. */
+    private static boolean hasHalted(NodeReport report) {
+        return !report.replicas().isEmpty()
+                && report.replicas().stream().allMatch(replica -> replica.phase() == Phase.HALTED);
+    }
+
+    private CompletableFuture<Void> removeIfNeedless(List<Integer> down, Census census) {
+        long now = node.loop().nanoTime();
+        if (down.isEmpty() || now - askNanos < 0) return DONE;
+        askNanos = now + ARCHIVE_PERIOD_NANOS;
+        ClusterMap map = node.map();
+        if (map.archive() == null) return remove(down);
+        CompletableFuture<Void> noted = left.keySet().containsAll(down)
+                ? DONE
+                : ledgerTime.get().thenAcceptAsync(
+                        micros -> down.forEach(id -> left.putIfAbsent(id, new Left(micros, now))), node.loop());
+        List<Integer> holders = map.placements().stream().flatMap(Placement::involved).distinct().toList();
+        return noted.thenCompose(_ -> census.survey(holders)).thenComposeAsync(reports -> {
+            long archived = archivedUntil(map, reports);
+            return remove(down.stream().filter(id -> {
+                Left seen = requireNonNull(left.get(id));
+                return seen.micros <= archived || now - seen.nanos > Leftovers.LONGEST_OFFER_NANOS;
+            }).toList());
+        }, node.loop());
+    }
+
+    /** The time that the archive has reached on every shard with slots, by their leaders' word. */
+    private static long archivedUntil(ClusterMap map, List<NodeReport> reports) {
+        Map<Integer, Long> until = new HashMap<>();
+        reports.stream().map(NodeReport::archive).filter(Objects::nonNull).flatMap(report -> report.shards().stream())
+                .forEach(coverage -> until.merge(coverage.shard(), coverage.untilMicros(), Math::max));
+        return map.slots().ranges().stream().mapToLong(range -> until.getOrDefault(range.shard(), -1L)).min()
+                .orElseThrow();
     }
 
     private CompletableFuture<Void> remove(List<Integer> nodes) {

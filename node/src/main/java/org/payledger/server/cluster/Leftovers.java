@@ -25,7 +25,7 @@ import org.payledger.server.host.ShardHost;
  */
 final class Leftovers {
     /** The shard may have moved for want of room, so an archive that stays down must not keep the files here for ever. */
-    private static final long LONGEST_OFFER_NANOS = TimeUnit.HOURS.toNanos(1);
+    static final long LONGEST_OFFER_NANOS = TimeUnit.HOURS.toNanos(1);
 
     private final ClusterContext node;
     private final Hosts hosts;

@@ -177,7 +177,7 @@ public final class Node {
             var absentees = new Absentees(cluster, this::leadsFirstShard);
             new Chore(loop, "watch the nodes that hold no replica", absentees.period(),
                     () -> stopping ? Chore.DONE : absentees.run());
-            var drains = new Drains(cluster, this::leadsFirstShard);
+            var drains = new Drains(cluster, this::leadsFirstShard, () -> background.gateway().tick(0));
             new Chore(loop, "remove the drained nodes", Drains.PERIOD,
                     () -> stopping ? Chore.DONE : drains.run(census));
             var leadingRegion = new LeadingRegion(cluster, () -> hosts.all().stream().anyMatch(ShardHost::leads));

@@ -88,10 +88,32 @@ final class ArchiveIdentityTest {
     }
 
     @Test
-    void aDrainedNodeThatIsDownIsNotWaitedFor() {
+    void norDoNodesThatAreSilentForAWhile() throws IOException {
+        long during = moveTheShardDuringAnOutage();
+        script.kill(0, 1, 2);
+        script.runFor(150);
+        assertThat(removedNodes()).isEmpty();
+        IntStream.range(0, 3).forEach(script::start);
+        archive.bucket.failing.clear();
+        archive.cluster.demand("the end of the drains", () -> removedNodes().size() == 3);
+        removedNodes().stream().filter(id -> archive.cluster.up(id) != null).forEach(script::kill);
+        assertCaughtUpWith(during);
+    }
+
+    @Test
+    void aDrainedNodeThatIsDownIsNotWaitedForOnceTheArchiveHasItsLog() {
         moveTheShardDuringAnOutage();
         script.kill(1);
+        archive.bucket.failing.clear();
         archive.cluster.demand("its removal", () -> removedNodes().contains(1));
+    }
+
+    @Test
+    void norForOverAnHour() {
+        moveTheShardDuringAnOutage();
+        script.kill(0, 1, 2);
+        script.runFor(3600);
+        archive.cluster.demand("their removal", () -> removedNodes().size() == 3);
     }
 
     @Test
