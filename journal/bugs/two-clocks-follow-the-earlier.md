@@ -19,3 +19,33 @@ issues. One of them replaces an assertion that demanded the late release.
 
 **Cost.** One `adjtimex` a second. A daemon with a wrong source, beside a node with none and a dead one, can now move
 time ahead by up to a minute.
+
+## With no daemon
+
+**A quick slew is now seen.** The symmetry was not complete. Linux has a second monotonic clock, `CLOCK_MONOTONIC_RAW`, which is never slewed. Each node compares the two ten times a second, and leaves
+any gain of over 0.2% out of its memory of the agreed time, and out of its stopwatch (`Slew`). A slew is then treated like a step: both memories are for the clock that kept still. No message changes.
+`OneWrongClockTest.besideADeadNodeAClockThatSeesItsSlewGivesWay` and `andFreesAHoldOnTime` show it. They run on simulated clocks. No test slews a real kernel's.
+
+Going by the raw clock alone was weighed. A daemon also corrects the crystal's rate, by up to 0.05%, and without that a week's hold would be off by a minute. For the same reason a gentle slew must count as
+right: a daemon that holds back a fast crystal looks exactly like one that drags a good clock behind.
+
+**A slow drift cannot be settled.** That is a bad crystal, or a gentle slew such as ntpd's. Take two runs in which the third node is dead, and no daemon vouches for anything.
+
+| | Node 0 | Node 1 |
+|---|---|---|
+| First run | Keeps true time | Every clock on it runs slow, by a factor r |
+| Second run | Every clock on it runs fast, by 1/r | Keeps true time |
+
+Let everything in the second run, messages and requests included, happen r times as soon after the death. Every reading of every clock is then the same in both runs, and so is every message. So the nodes give the same date
+in both. But the true date is node 0's in the first, and node 1's in the second. Any rule is thus wrong in one of them, by at least half of the gap. To refute this, name something that a node can read and that differs between the runs.
+
+| Candidate | Why it does not help |
+|---|---|
+| The rates that were measured while three nodes ran | They help only if the crystal was already bad. The runs above part at the death |
+| The hardware clock | It has a crystal of its own, but reading it needs a privilege, and a virtual machine's is emulated |
+| The dates of clients, or the archive's `Date` header | A cluster need have no archive, and a client must not be able to move ledger time |
+| Other nodes of the cluster | A cluster of three has none |
+| The middle of the two | It halves the error, but frees holds early in the second run. The earlier clock frees them late or on time |
+| 503 | It is never wrong, but two ordinary crystals drift a second apart within a day, so one dead node would stop the shard |
+
+So the two known issues stay, for clocks whose machines cannot tell. They ask for the first run's answer, and `besideADeadNodeAClockThatIsSlewedAheadDuringAnOutageFreesNoHoldEarly` for the second's.

@@ -20,6 +20,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.random.RandomGenerator;
 import org.payledger.runtime.Loop;
+import org.payledger.runtime.RawClock;
 import org.payledger.runtime.Stages;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -117,6 +118,11 @@ public final class NettyLoop implements Loop {
     @Override
     public long nanoTime() {
         return System.nanoTime();
+    }
+
+    @Override
+    public long slewNanos() {
+        return RawClock.slewNanos();
     }
 
     @Override

@@ -66,6 +66,9 @@ public interface Loop extends Executor {
     /** A monotonic clock, shared by all the loops of a node. */
     long nanoTime();
 
+    /** How far {@link #nanoTime} is ahead of a clock that is never slewed. Only its changes mean anything. */
+    long slewNanos();
+
     /** This machine's idea of the date, in microseconds since 1970. It may jump either way. */
     long wallMicros();
 

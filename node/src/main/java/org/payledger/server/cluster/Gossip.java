@@ -132,8 +132,8 @@ public final class Gossip {
         Supplier<byte[]> pong = () -> Codec.of(Pong.class)
                 .encode(new Pong(clock.ownMicros(), maps.current().version(), maps.statedVersion(),
                         fitToLead.get(), warmth.isWarm() && hasStarted.getAsBoolean(), slowness.nanos(),
-                        sightings.own(), clock.jumpMicros(),
-                        hindrance.get(), clock.tieBreak.memoryOf(network.self()), loop.nanoTime() / 1000,
+                        sightings.own(), clock.jumpMicros(), hindrance.get(), clock.tieBreak.memoryOf(network.self()),
+                        loop.nanoTime() / 1000 - clock.slew.micros(),
                         copies.get(), slowness.lately(), clock.synchronisedMicros()));
         network.serve(Service.CLUSTER, (from, request, responder) -> {
             switch (Codec.of(Question.class).decode(request)) {
@@ -458,8 +458,10 @@ public final class Gossip {
     private void heard(int node, Contact contact, long announced, Pong pong, long askedNanos) {
         maps.heardOf(node, pong.clusterVersion());
         clock.heardOfDaemon(node, pong.synchronisedMicros());
-        if (pong.monotonicMicros() != null && neighbours.contains(node))
-            clock.pace.heard(node, pong.monotonicMicros(), askedNanos / 1000, loop.nanoTime() / 1000);
+        if (pong.monotonicMicros() != null && neighbours.contains(node)) {
+            clock.pace.heard(node, pong.monotonicMicros() + clock.slew.micros(), askedNanos / 1000,
+                    loop.nanoTime() / 1000);
+        }
         // This comes first, since a new leader writes as soon as it knows a majority's clocks.
         if (pong.sightings() != null) sightings.heard(node, pong.sightings(), loop.nanoTime() - askedNanos);
         clock.tieBreak.remember(node, pong.rememberedMicros());

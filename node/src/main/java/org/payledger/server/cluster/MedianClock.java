@@ -43,6 +43,7 @@ public final class MedianClock {
 
     final TieBreak tieBreak;
     final MedianPace pace;
+    final Slew slew;
     private final SynchronisedClocks synchronised = new SynchronisedClocks();
 
     private final int self;
@@ -53,18 +54,23 @@ public final class MedianClock {
     private volatile long aheadMicros;
     private volatile long aheadSinceNanos;
 
-    public MedianClock(int self, LongSupplier wallMicros, LongSupplier nanos) {
+    public MedianClock(int self, LongSupplier wallMicros, LongSupplier nanos, LongSupplier slewNanos) {
         this.self = self;
         this.wallMicros = wallMicros;
         this.nanos = nanos;
+        long now = nanos.getAsLong();
+        slew = new Slew(slewNanos, now);
         pace = new MedianPace(self, synchronised);
-        tieBreak = new TieBreak(nanos);
-        steady = new SteadyClock(wallMicros.getAsLong(), nanos.getAsLong() / 1000);
+        tieBreak = new TieBreak(() -> nanos.getAsLong() - slew.nanos());
+        steady = new SteadyClock(wallMicros.getAsLong(), now / 1000);
     }
 
     /** This node's own clock, less any jump ahead that is still in doubt. */
     public synchronized long ownMicros() {
-        long micros = steady.read(wallMicros.getAsLong(), nanos.getAsLong() / 1000);
+        long date = wallMicros.getAsLong();
+        long now = nanos.getAsLong();
+        slew.sample(now);
+        long micros = steady.read(date, now / 1000);
         long ahead = Math.max(0, steady.jumpMicros());
         if (ahead - aheadMicros > LEAST_DOUBTED_MICROS) aheadSinceNanos = nanos.getAsLong();
         aheadMicros = ahead;
@@ -92,9 +98,9 @@ public final class MedianClock {
         synchronised.heard(node, lastedMicros, nanos.getAsLong() / 1000);
     }
 
-    /** See {@link MedianPace}. */
+    /** See {@link Slew} and {@link MedianPace}. */
     public long paceCorrectionMicros() {
-        return pace.correctionMicros();
+        return pace.correctionMicros() - slew.micros();
     }
 
     /** This node's clock as it is set. */

@@ -7,8 +7,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What to add to this node's monotonic clock, so that it runs at the median pace of its neighbours'. A time daemon that slews
- * the date changes that clock's rate too, by as much as a tenth. Of two clocks, the one whose date was lately wrong
+ * What to add to this node's monotonic clock, so that it runs at the median pace of its neighbours'. A crystal drifts,
+ * and a gentle slew of the date is not taken out as {@link Slew}. Of two clocks, the one whose date was lately wrong
  * has no say. Otherwise the only one that a time daemon has long vouched for sets the pace, or else the slower. It reads no clock
  * itself. Thread-safe.
  */

@@ -35,7 +35,7 @@ sealed interface Question {
      * @param slowness see {@link Slowness}
      * @param jumpMicros see {@link MedianClock#jumpMicros}
      * @param rememberedMicros see {@link TieBreak}
-     * @param monotonicMicros see {@link MedianPace}
+     * @param monotonicMicros less its {@link Slew}. See {@link MedianPace}
      * @param copies the shards whose replicas on the node are copies that have yet to be compared
      * @param synchronisedMicros see {@link MedianClock#synchronisedMicros}
      */

@@ -116,7 +116,7 @@ public final class Node {
         loop = loops.first();
         volumes = new Volumes(environment.archiving(), environment.directory().root(),
                 maps::current, environment.registry());
-        clock = new MedianClock(network.self(), loop::wallMicros, loop::nanoTime);
+        clock = new MedianClock(network.self(), loop::wallMicros, loop::nanoTime, loop::slewNanos);
         var firstTime = new FirstTime(() -> background().call(gateway -> gateway.tick(0)), loop::nanoTime);
         var digests = new DigestExchange(network, maps.current().replicas());
         hosts = new Hosts(environment.directory(),

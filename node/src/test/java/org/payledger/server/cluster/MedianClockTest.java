@@ -16,7 +16,7 @@ class MedianClockTest {
 
     private long wallMicros = NOW;
     private long nanos;
-    private final MedianClock clock = new MedianClock(0, () -> wallMicros, () -> nanos);
+    private final MedianClock clock = new MedianClock(0, () -> wallMicros, () -> nanos, () -> 0);
 
     @Test
     void twoOfFiveClocksThatAreSetBackDoNotOutvoteTheOnlyOtherThatIsHeard() {

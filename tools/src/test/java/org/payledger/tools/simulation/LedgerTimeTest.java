@@ -217,7 +217,7 @@ final class LedgerTimeTest extends LedgerTimeScript {
         Cluster cluster = withTwoClocksApartBy(Duration.ZERO);
         for (int step = 0; step < 800; step++) {
             cluster.scheduler.runFor(Duration.ofMillis(500));
-            cluster.machine(1).slewClocks(Duration.ofMillis(-10));
+            cluster.machine(1).driftClocks(Duration.ofMillis(-10));
         }
         assertHoldKeepsItsLifeAsTheThirdReturns(cluster, 8);
     }

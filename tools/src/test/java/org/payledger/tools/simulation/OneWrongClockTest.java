@@ -14,6 +14,33 @@ import org.payledger.testkit.KnownIssue;
 
 /** Clocks are put right one at a time, while the nodes run. */
 final class OneWrongClockTest extends LedgerTimeScript {
+    /** Whether a machine can tell that it is being slewed. Most of these tests must pass even if it cannot. */
+    private boolean showsSlews;
+
+    @ParameterizedTest
+    @CsvSource({"0, -8", "0, 8", "1, -8", "1, 8"})
+    void besideADeadNodeAClockThatSeesItsSlewGivesWay(int right, int seconds) {
+        showsSlews = true;
+        Cluster cluster = withTwoClocksApartBy(Duration.ZERO);
+        slew(cluster, 1 - right, seconds);
+        assertTimeIsThatOf(cluster, right);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-4, 4})
+    void andFreesAHoldOnTime(int seconds) {
+        showsSlews = true;
+        Cluster cluster = withTwoClocksApartBy(Duration.ZERO);
+        assertHoldEndsAt(cluster, placeHoldAndSlewInAnOutage(cluster, seconds));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"8, false", "-8, false", "8, true", "-8, true"})
+    void aSlewThatIsSeenIsNotTakenOutTwice(int behindSeconds, boolean besideADeadNode) {
+        showsSlews = true;
+        aLeadersClockThatIsSlewedChangesNeitherAHoldsLifeNorLedgerTime(behindSeconds, besideADeadNode);
+    }
+
     @ParameterizedTest
     @CsvSource({"8, false", "-8, false", "8, true"})
     void aLeadersClockThatIsSlewedChangesNeitherAHoldsLifeNorLedgerTime(int behindSeconds, boolean besideADeadNode) {
@@ -148,10 +175,13 @@ final class OneWrongClockTest extends LedgerTimeScript {
     }
 
     /** By a twelfth, as chrony does. */
-    private static void slew(Cluster cluster, int id, int seconds) {
+    private void slew(Cluster cluster, int id, int seconds) {
         for (int step = 0; step < 1000 * Math.abs(seconds); step++) {
             cluster.scheduler.runFor(Duration.ofMillis(12));
-            cluster.machine(id).slewClocks(Duration.ofMillis(Integer.signum(seconds)));
+            Duration gain = Duration.ofMillis(Integer.signum(seconds));
+            if (showsSlews) cluster.machine(id).slewClocks(gain);
+            else
+                cluster.machine(id).driftClocks(gain);
         }
     }
 
