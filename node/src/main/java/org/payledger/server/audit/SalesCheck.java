@@ -91,8 +91,9 @@ final class SalesCheck {
     void subtract(StoreReader view, byte[] key, byte[] value) {
         try {
             Exact earned = AccountRows.ROW.decode(value).sums().earned();
-            SalesDays.byDay(view, DayNumbers.in(view), key, earned).tailMap(firstDay, true).forEach((day, sales) -> rows += sales.low()
-                    * weight(key, RowKeys.SLOT_BYTES, key.length - RowKeys.SLOT_BYTES, day));
+            SalesDays.byDay(view, DayNumbers.in(view), key, earned).tailMap(firstDay, true)
+                    .forEach((day, sales) -> rows += sales.low()
+                            * weight(key, RowKeys.SLOT_BYTES, key.length - RowKeys.SLOT_BYTES, day));
         } catch (MalformedException | ArithmeticException _) {
             differing.set(RowKeys.slotOf(key));
         }

@@ -134,7 +134,8 @@ final class Shipper {
         if (failure != null) return failure;
         if (ranking.isOutranked())
             return "another copy of the shard, from before or after a forced quorum, writes there";
-        if (!marks.isEmpty() && isStuckAt(marks.getLast())) return "a restore stops before a write that has not been confirmed";
+        if (!marks.isEmpty() && isStuckAt(marks.getLast()))
+            return "a restore stops before a write that has not been confirmed";
         Tail known = tail;
         if (known != null && known.last > marks.getLast().log().index())
             return "it holds more of the log than the leader has";

@@ -77,7 +77,8 @@ class GossipTest {
         Loop loop = process.loops().first();
         var peer = new Peer(loop, new Maps(FIRST),
                 new Census(process.network(), () -> Clusters.report(node, 0, List.of())));
-        new Gossip(process.network(), loop, peer.maps(), new MedianClock(node, () -> 0, loop::nanoTime, () -> 0), () -> 0,
+        new Gossip(process.network(), loop, peer.maps(), new MedianClock(node, () -> 0, loop::nanoTime, () -> 0),
+                () -> 0,
                 () -> 1)
                 .start(List::of, List::of, peer.census(), Clusters.unusedRegister(loop, peer.maps()));
         return peer;

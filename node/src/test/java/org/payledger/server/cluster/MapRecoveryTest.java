@@ -54,7 +54,8 @@ class MapRecoveryTest {
         maps.overruleAfter(() -> 1);
         var port = new ReadingPort(new Shard(0, MAP.rules(), MAP.slots(), new MemoryStore()), loop);
         var own = new MapRegister(new BackgroundGateway(new Gateway(port, MAP.rules(), MAP::slots), loop), loop, maps);
-        var gossip = new Gossip(process.network(), loop, maps, new MedianClock(0, () -> 0, loop::nanoTime, () -> 0), () -> 0,
+        var gossip = new Gossip(process.network(), loop, maps, new MedianClock(0, () -> 0, loop::nanoTime, () -> 0),
+                () -> 0,
                 () -> 1);
         var recovery = new MapRecovery(new ClusterContext(0, loop, maps, own, gossip, Duration.ofHours(1)), own,
                 () -> true, () -> prepared);

@@ -63,7 +63,8 @@ class ShardReconcilerTest {
     private Gossip gossip(SimulatedProcess process, Maps maps) {
         int node = process.network().self();
         Loop loop = process.loops().first();
-        var gossip = new Gossip(process.network(), loop, maps, new MedianClock(node, () -> 0, loop::nanoTime, () -> 0), () -> 0,
+        var gossip = new Gossip(process.network(), loop, maps, new MedianClock(node, () -> 0, loop::nanoTime, () -> 0),
+                () -> 0,
                 () -> 1);
         gossip.start(() -> List.of(0), List::of, new Census(process.network(), () -> Clusters.report(node, 0,
                 List.of(Clusters.replica(0, Phase.FOLLOWING, heirIndex, null)))), Clusters.unusedRegister(loop, maps));

@@ -121,7 +121,8 @@ final class BareShards implements SimulatedLedger {
             nodes.add(new Node());
         for (int i = 0; i < plan.shards() + plan.spareShards(); i++) {
             int number = i;
-            shards.add(new BareShard(number, clocks, store -> new Shard(number, plan.rules(), genesis, store), scheduler, diary));
+            shards.add(new BareShard(number, clocks, store -> new Shard(number, plan.rules(), genesis, store),
+                    scheduler, diary));
             scheduler.after(0, () -> sweep(number));
         }
     }

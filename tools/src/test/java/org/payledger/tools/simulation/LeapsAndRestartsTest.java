@@ -51,7 +51,8 @@ final class LeapsAndRestartsTest extends LedgerTimeScript {
         Cluster cluster = sold();
         for (int id : List.of(0, 1, 2)) {
             if (losesPower) cluster.machine(id).losePower();
-            else cluster.machine(id).kill();
+            else
+                cluster.machine(id).kill();
         }
         cluster.scheduler.runFor(LEAP);
         assertThat(delayedOnceConfirmed(started(cluster))).isZero();

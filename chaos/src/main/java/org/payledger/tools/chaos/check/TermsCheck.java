@@ -254,7 +254,8 @@ final class TermsCheck {
     }
 
     private Stream<HomeClock> clocksOf(String account, long from, long to) {
-        return clocks.stream().filter(clock -> clock.from() <= to && from <= clock.to() && clock.isHome().test(account));
+        return clocks.stream()
+                .filter(clock -> clock.from() <= to && from <= clock.to() && clock.isHome().test(account));
     }
 
     /** When a day's sales become so many days old. */

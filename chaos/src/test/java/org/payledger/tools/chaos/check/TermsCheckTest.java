@@ -96,9 +96,10 @@ final class TermsCheckTest {
         long from = TimeUnit.SECONDS.toMicros(time(3).getEpochSecond());
         long to = from + TimeUnit.DAYS.toMicros(1);
         long end = to + TimeUnit.MINUTES.toMicros(1);
-        return afterMidnight(story).under(Rules.DEFAULTS.with(List.of(new HomeClock(account::equals, 0, from, List.of()),
-                new HomeClock(account::equals, to, end, List.of(new HomeClock.Leap(from, to))),
-                new HomeClock(other -> !other.equals(account), 0, end, List.of()))));
+        return afterMidnight(story)
+                .under(Rules.DEFAULTS.with(List.of(new HomeClock(account::equals, 0, from, List.of()),
+                        new HomeClock(account::equals, to, end, List.of(new HomeClock.Leap(from, to))),
+                        new HomeClock(other -> !other.equals(account), 0, end, List.of()))));
     }
 
     @Test

@@ -147,7 +147,8 @@ public final class SalesDays {
         byte[] place = key(merchant.key(), day, numbers);
         Day row = rows.get(place);
         if (row == null || !numbers.remembers(row.day)) return;
-        Checks.invariant(numbers.placeOf(row.day) == numbers.placeOf(day), "a day of sales lies in its own place", merchant);
+        Checks.invariant(numbers.placeOf(row.day) == numbers.placeOf(day), "a day of sales lies in its own place",
+                merchant);
         if (row.day == day)
             rows.put(place, new Day(day, row.earnedBefore, row.correction.add(Exact.valueOf(amount))));
     }
@@ -173,7 +174,8 @@ public final class SalesDays {
      *
      * @param earned what it has earned by now
      */
-    public static NavigableMap<Long, Exact> byDay(StoreReader store, DayNumbers numbers, byte[] accountKey, Exact earned) {
+    public static NavigableMap<Long, Exact> byDay(StoreReader store, DayNumbers numbers, byte[] accountKey,
+            Exact earned) {
         byte[] prefix = prefix(accountKey);
         List<Day> days = new ArrayList<>();
         store.scan(Table.SALES, prefix,
