@@ -33,6 +33,9 @@ may have none unless clocks were set ahead, and without them ledger time may not
 Seven errors were planted in turn, and run with bare shards whose dates jump. The first seed caught `delayed` off by one after a leap, `reserved` off by one, a leap that is not noted, and leaps that do not move with a home.
 The second caught a stop that is taken for a leap. The 25th caught the bug itself, and rows that are placed by ledger days. The right code passed 1,300 such seeds.
 
+`PayableOverDaysTest` restarts a shard and lets days pass. Its simulated monotonic clock said that each stop had lasted a microsecond, which is now a leap. There it tells the true length, as a node's does. The seeds and the
+expected amounts are the same.
+
 **Test.** `PayoutTermsTest.aLeapOfTheClocksReleasesNoSale`, `LeapsAndTermsTest` and `LeapsAndRestartsTest`.
 
 **Cost.** A few comparisons for each log entry, and none for a payment. After a leap, a payout sweeps twice for as long as the terms reach back over it, and sales of the leap's own day may be

@@ -34,6 +34,7 @@ final class PayableOverDaysTest extends TermsScript {
     @ParameterizedTest
     @MethodSource("seeds")
     void payableFollowsTheFactsAndIsExactlyWhatCanBeSpent(int seed) {
+        world.measureStops();
         var random = new SplittableRandom(seed);
         for (int step = 0; step < 150; step++) {
             step(random, step);

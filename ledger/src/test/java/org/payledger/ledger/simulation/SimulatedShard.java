@@ -106,6 +106,8 @@ final class SimulatedShard {
     boolean hasQuorum = true;
     /** How far the date is wrong on all of its replicas. */
     long jumpMicros;
+    /** Whether a monotonic clock vouches for all of a stop that it has run through, as a node's does. */
+    boolean measuresStops;
     /** The rules of the entries that it writes from now on. */
     RuleVersion version = RuleVersion.LATEST;
 
@@ -389,13 +391,13 @@ final class SimulatedShard {
         follower.begin(then.version, entry.clock, entry.stopwatch, then.forcedQuorums);
     }
 
-    /** Within a boot, a monotonic clock has run through each stop. It vouches for the least, so that the dates must do the rest. */
+    /** Within a boot, a monotonic clock has run through each stop. By default it vouches for the least, so that the dates must do the rest. */
     @Nullable
     Stopwatch lapsedBefore(int index) {
         Stopwatch last = index == 0 ? null : log.get(index - 1).stopwatch;
         return last == null || last.run() / LEADERS_PER_BOOT != log.get(index).stopwatch.run() / LEADERS_PER_BOOT
                 ? null
-                : new Stopwatch(last.run(), last.micros() + 1);
+                : new Stopwatch(last.run(), Math.max(last.micros() + 1, measuresStops ? log.get(index).stopwatch.micros() : 0));
     }
 
     void reboot() {

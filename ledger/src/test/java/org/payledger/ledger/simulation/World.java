@@ -268,6 +268,11 @@ public final class World {
         shards.get(shard).changeLeader(0);
     }
 
+    /** Has a monotonic clock tell the whole length of each {@link #restart}, which would otherwise look like a leap of the clocks. */
+    public void measureStops() {
+        shards.forEach(shard -> shard.measuresStops = true);
+    }
+
     /** No monotonic clock runs through this stop. */
     public void reboot(int shard) {
         shards.get(shard).reboot();
