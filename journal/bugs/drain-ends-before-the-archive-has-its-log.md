@@ -23,4 +23,5 @@ longer waits for a deletion, and a halted replica counts as down (`HungDrainTest
 **Another bug of the fix.** A node that missed three surveys counted as down, and was removed at once. So a pause of four seconds during an outage of the archive ended its drain. The same tester found that.
 A longer silence would only have moved the limit. Now a node that is silent, or has halted, is removed when the shards' leaders report that the archive has passed the time at which it left, or after
 the same hour. That takes a few seconds with a sound archive. It is the whole hour if the archive or a shard stays down, and a new leader of shard 0 begins the hour again.
+That was not enough: a leader asked only the former replicas that had just offered their log, and left a gap at once if none had. It now also asks every draining node, and waits its usual 30 s for one that is silent.
 `ArchiveIdentityTest.norDoNodesThatAreSilentForAWhile` shows it. An earlier test demanded the removal of a silent node during an outage, which was this bug. Two tests now demand it once the archive is back, and after the hour.

@@ -36,6 +36,9 @@ The second caught a stop that is taken for a leap. The 25th caught the bug itsel
 `PayableOverDaysTest` restarts a shard and lets days pass. Its simulated monotonic clock said that each stop had lasted a microsecond, which is now a leap. There it tells the true length, as a node's does. The seeds and the
 expected amounts are the same.
 
+`LedgerTimeTest.theFirstReadOfAnIdleShardAfterMidnightIsOfTheNewDay` used a leap of nearly a day to get close to midnight, which now puts that day's sales off. Its clocks start there instead. Counting only the midnights
+that a leap crosses would have passed it unchanged, but would let each leap release sales up to a day early.
+
 **Test.** `PayoutTermsTest.aLeapOfTheClocksReleasesNoSale`, `LeapsAndTermsTest` and `LeapsAndRestartsTest`.
 
 **Cost.** A few comparisons for each log entry, and none for a payment. After a leap, a payout sweeps twice for as long as the terms reach back over it, and sales of the leap's own day may be

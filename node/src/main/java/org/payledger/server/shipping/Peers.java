@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,7 @@ import org.payledger.net.Service;
 import org.payledger.runtime.Loop;
 import org.payledger.server.archive.ClusterArchive;
 import org.payledger.server.cluster.Maps;
+import org.payledger.server.cluster.Member;
 import org.payledger.server.host.Hosts;
 import org.payledger.server.host.ShardHost;
 import org.payledger.server.objects.BadObject;
@@ -130,8 +132,11 @@ final class Peers {
         CompletableFuture<Optional<List<LogEntry>>> found = completedFuture(Optional.empty());
         Map<Integer, Long> offered = offersOf(host.number());
         offered.values().removeIf(nanos -> loop.nanoTime() - nanos > OFFER_NANOS);
-        for (int node : Stream.concat(host.replica().status().members().stream(), offered.keySet().stream()).distinct()
-                .toList()) {
+        // A node that is being drained may be silent just now, and so have made no offer.
+        List<Integer> draining = maps.current().present().stream()
+                .filter(member -> member.state() == Member.State.DRAINING).map(Member::id).toList();
+        for (int node : Stream.of(host.replica().status().members(), offered.keySet(), draining)
+                .flatMap(Collection::stream).distinct().toList()) {
             if (node == network.self()) continue;
             found = found.thenCompose(earlier -> earlier.isPresent()
                     ? completedFuture(earlier)

@@ -98,14 +98,12 @@ final class LedgerTimeTest extends LedgerTimeScript {
 
     @Test
     void theFirstReadOfAnIdleShardAfterMidnightIsOfTheNewDay() {
-        Cluster cluster = started(Plan.calm());
-        openAccounts(cluster);
-        assertApplied(cluster, "terms", new Operation.SetTerms("shop", new PayoutTerms(1, 0, 0), Metadata.NONE));
+        var cluster = new Cluster(simulation, Plan.calm(), diary);
         long now = cluster.machine(0).wallMicros();
         long midnight = PayoutTerms.startOfDay(now) + Duration.ofDays(1).toNanos() / 1000;
-        cluster.ids().forEach(id -> cluster.machine(id).kill());
         shiftClocks(cluster, Duration.ofNanos(1000 * (midnight - now)).minusSeconds(30));
-        call(started(cluster), gateway -> gateway.advanceTime(cluster.machine(0).wallMicros()));
+        openAccounts(started(cluster));
+        assertApplied(cluster, "terms", new Operation.SetTerms("shop", new PayoutTerms(1, 0, 0), Metadata.NONE));
         assertApplied(cluster, "sale", new Operation.Payment("ann", "shop", 10, 0, "USD", Metadata.NONE));
         cluster.scheduler.runFor(Duration.ofNanos(1000 * (midnight - cluster.machine(0).wallMicros())).minusMillis(50));
         assertThat(call(cluster, gateway -> gateway.payable("shop")).orElseThrow().payable()).isZero();
