@@ -397,7 +397,8 @@ final class SimulatedShard {
         Stopwatch last = index == 0 ? null : log.get(index - 1).stopwatch;
         return last == null || last.run() / LEADERS_PER_BOOT != log.get(index).stopwatch.run() / LEADERS_PER_BOOT
                 ? null
-                : new Stopwatch(last.run(), Math.max(last.micros() + 1, measuresStops ? log.get(index).stopwatch.micros() : 0));
+                : new Stopwatch(last.run(),
+                        Math.max(last.micros() + 1, measuresStops ? log.get(index).stopwatch.micros() : 0));
     }
 
     void reboot() {
