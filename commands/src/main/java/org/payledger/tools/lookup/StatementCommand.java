@@ -66,7 +66,9 @@ public final class StatementCommand extends ListCommand {
 
     private void printCsv(Statement statement, String currency) {
         try (var csv = new StatementCsv(output.out(), currency)) {
+            if (newestFirst) csv.addDebt(statement);
             forEachLine(statement, csv::add);
+            if (!newestFirst) csv.addDebt(statement);
         }
     }
 

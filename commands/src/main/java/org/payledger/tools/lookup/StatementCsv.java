@@ -21,8 +21,7 @@ final class StatementCsv implements AutoCloseable {
         this.currency = currency;
         writer = CsvWriter.builder().build(out);
         writer.writeRecord("time", "transaction", "type", "payment", "fact", "fact_id", "reference", "currency",
-                "amount",
-                "balance");
+                "amount", "balance", "owed");
     }
 
     void add(Statement.Line line, BigInteger balance) {
@@ -30,7 +29,16 @@ final class StatementCsv implements AutoCloseable {
         Stream<String> words = Stream.of(Json.time(line.time()), line.transaction(), line.type(), text(line.payment()),
                 fact == null ? "" : fact.type(), fact == null ? "" : text(idOf(fact)), text(line.reference()),
                 currency);
-        writer.writeRecord(Stream.concat(words, Stream.of(Long.toString(line.amount()), balance.toString())).toList());
+        writer.writeRecord(
+                Stream.concat(words, Stream.of(Long.toString(line.amount()), balance.toString(), "")).toList());
+    }
+
+    /** A debt is no entry, and a statement may have none, so it gets a row that moves nothing. */
+    void addDebt(Statement statement) {
+        BigInteger owed = statement.owed();
+        if (owed == null || owed.signum() <= 0) return;
+        writer.writeRecord(Json.time(statement.asOf()), "", "owed", "", "", "", "", currency, "0",
+                statement.closingBalance().toString(), owed.toString());
     }
 
     private static @Nullable String idOf(Transaction.Fact fact) {

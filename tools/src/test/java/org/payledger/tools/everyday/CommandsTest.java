@@ -90,6 +90,10 @@ record CommandsTest(TestCluster cluster) {
         assertThat(json("payments --reference cart-9").at("/0/id").asString()).isEqualTo(id);
         assertThat(run("trial-balance")).containsPattern("processor +0.00 ZAR +10.00 ZAR +1.00 ZAR +-9.00 ZAR");
         assertThat(run("statement potter")).contains("owed at the end: 0.90 ZAR");
+        List<String> rows = run("statement potter --format csv").lines().toList();
+        assertThat(rows.getLast()).endsWith("Z,,owed,,,,,ZAR,0,0,90");
+        assertThat(run("statement potter --format csv --newest-first").lines()).hasSameSizeAs(rows).element(1)
+                .asString().endsWith("Z,,owed,,,,,ZAR,0,0,90");
     }
 
     @Test
@@ -351,9 +355,9 @@ record CommandsTest(TestCluster cluster) {
                 .orThrow();
         List<String> lines = run("statement csv-shop --format csv").lines().toList();
         assertThat(lines).hasSize(3).first()
-                .isEqualTo("time,transaction,type,payment,fact,fact_id,reference,currency,amount,balance");
-        assertThat(lines.get(1)).contains("Z," + id + ",payment,").endsWith(",'+1,MXN,900,900");
-        assertThat(lines.get(2)).endsWith(",notification," + id + ",refund.succeeded,\"'=1,2\",,MXN,-300,600");
+                .isEqualTo("time,transaction,type,payment,fact,fact_id,reference,currency,amount,balance,owed");
+        assertThat(lines.get(1)).contains("Z," + id + ",payment,").endsWith(",'+1,MXN,900,900,");
+        assertThat(lines.get(2)).endsWith(",notification," + id + ",refund.succeeded,\"'=1,2\",,MXN,-300,600,");
         assertThat(run("statement csv-shop --format csv --newest-first").lines())
                 .containsExactly(lines.get(0), lines.get(2), lines.get(1));
         assertThat(attempt("statement csv-shop --format csv --json").status()).isEqualTo(2);
