@@ -17,3 +17,23 @@ This is [the second fsync](one-fsync.md#taken-out-in-090) by itself: the commit 
 
 The host was busy for the first three runs, and the ranges overlap, so this shows no change. The three quiet runs suggest a cost of 1.4 to 2.2 ms in the median at 25,000, which agrees with what
 the shortcut was measured to gain. They also suggest 3 to 10 ms in the p99 at 180,000, from a single run of the old code.
+
+## Comparing a charge with its notifications
+
+One fix made each Stripe event that says a charge has collected read one more row, on a third shard. That read [has since gone](bugs/one-charge-confirms-two-payments-if-notified-first.md) for the platform's own
+account. Release 0.8.0 and the code with and without the read ran in turn, on one machine of 32 cores with three nodes. The load was
+`payledger bench --client --customers 1000 --cards --stripe --rate 10000 --warm-up 22 --seconds 10`, which is about 20,000 events a second. No answer or final balance was wrong.
+
+| | 0.8.0 | With the read | Without it |
+|---|---|---|---|
+| Seconds for which the machine's cores waited for their host | 1,071 / 1,081 / 311 | 3,024 / 767 / 319, for both columns | |
+| Notifications: median, s | 29.2 / 25.8 / 5.2 | 50.6 / 12.3 / 0.41 | 37.6 / 1.06 / 0.28 |
+| p99, s | 38.3 / 37.6 / 11.4 | 63.0 / 19.0 / 1.07 | 46.5 / 1.99 / 0.68 |
+| Nodes' CPU for a payment, µs | 992 / 1,149 / 1,781 | 814 / 1,346 / 1,854 | 1,102 / 1,709 / 1,923 |
+| Requests with no answer after a minute | 0 / 0 / 0 | 25,099 / 0 / 0 | 372 / 0 / 0 |
+
+**This measures the host, and shows neither a cost nor a gain.** The cores waited for 10% to 47% of each run, all three versions fell behind, and the ranges overlap. The host grew quieter throughout, which
+favours each column over the one before it. The read was taken out because it made an event need a third shard. It should be timed again on a quiet host, or at a third of this rate.
+
+What can be counted is exact. Such an event made one read more than in 0.8.0, and now makes none more, unless its account is a connected one, its charge has been notified, or its shard has been forced. A notification that
+comes before the charge has a payment makes one more commit.
