@@ -28,7 +28,7 @@ It holds from cluster version 8.
 
 A notice waits for a day, but a departure waits for a key's life, or a node that was paused for two days could park its notice behind none.
 
-A departure still fails a payment in two cases, where the charge has already been given to another. A forced quorum may have lost it, which a repeat of the edit finds. Or it waited on a shard that the key's claim had left, and reaches the payment late.
+A departure still fails a payment in two cases, where the charge has already been given to another. A forced quorum may have lost it, and the [mending](bugs/forced-quorum-loses-a-charges-move.md) missed that, which a repeat of the edit finds. Or it waited on a shard that the key's claim had left, and reaches the payment late.
 
 ## Measured
 

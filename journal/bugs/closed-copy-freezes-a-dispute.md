@@ -7,10 +7,13 @@ operator closed the exceptions of the other, which the manual says need no corre
 
 **Cause.** Notices had begun to wait under every notified key, but a closed exception under the file's own key still meant "booked by hand".
 
-**Fix.** From cluster version 9, a refund or dispute that a notified payment already has does not count as closed.
+**Fix.** From cluster version 9, the file remembers the notified names that get its notices. A refund or dispute counts as closed only if its
+exception is closed under each of them that has a sale or can still make one.
 
-**Test.** `StripeLeadsTest.aDisputeIsWonThoughItsCopyUnderARefusedKeyWasClosed`.
+**Test.** In `StripeLeadsTest`: `aDisputeIsWonThoughItsCopyUnderARefusedKeyWasClosed`, `aDisputeMayBeWonAfterTheClosingAndBeforeTheRightKeyPays`
+and `anOperatorHasTakenADisputeOverOnlyIfEachCopyIsClosed`.
 
-**Cost.** An event of a charge with a closed exception and no payment searches every shard once more. If the win comes after the closing and
-before the right key pays, it is not applied until Stripe sends it again. That order is still open
-(`StripeLeadsTest.aDisputeMayBeWonAfterTheClosingAndBeforeTheRightKeyPays`).
+**Cost.** The file holds up to 16 names. A copy that was sent before version 9 is not remembered, so the file's own key decides for it.
+
+**What did not work.** The first fix searched for a payment that had the dispute. It missed a copy that still waited, so a win that came before the
+right key paid was not applied. That search is gone.

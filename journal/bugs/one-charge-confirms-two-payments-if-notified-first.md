@@ -13,8 +13,10 @@ made one. A file with no payment lists its rival candidates. Both payments stay 
 
 **Test.** `StripeNotifiedLossesTest.aLabelContradictsAnEarlierNotificationOfAnotherPayment` and the test after it.
 
-**Cost.** Such an event reads the row of leads, which was not timed. While that row's shard is down, the event is applied and gets
-503, so Stripe sends it again.
+**Cost.** At first every such event read the row of leads, and got 503 while that row's shard was down. Now a notification that finds no payment in the charge's file
+writes its name there, and an event reads the leads only if the file has a name. Both change the file conditionally, so one always sees the other
+(`StripeNotifiedLossesTest.soDoesOneThatIsBeingFollowedAsTheNotificationComes`, `StripeTest.anEventThatCollectsNeedsOnlyTheShardsOfItsPaymentAndItsIndex`).
+That is one more commit for a notification that comes first. The read stays for a connected account, whose file a notification cannot find, and on a shard that has been forced.
 
 **What did not work.** Comparing at every event made a refund need that shard too, which
 `StripeTest.aThinEventNeedsNoMoreShardsThanItsFullOne` caught. Skipping the comparison while the shard is down could lose the

@@ -13,4 +13,4 @@ captured charge is undecided if it has no rows. Sending its success first would 
 
 **Cost.** A right report gets exit code 3 for a refund that was canceled before Stripe booked it.
 
-**What stays.** A debit that fails without ever succeeding may have no rows. Calling that undecided too was built, and `VerdictsTest` showed that it doubts right reports.
+A debit that [never succeeded](reconcile-passes-debit-that-never-succeeded.md) needed another fix.

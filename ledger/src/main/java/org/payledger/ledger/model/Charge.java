@@ -71,6 +71,11 @@ public record Charge(String account, String id, String currency, long amount, lo
         return new Charge(account, id, currency, amount, captured, created, trusted, ownFormat, release, latest);
     }
 
+    /** With all its amount as its total. */
+    public Charge inFull() {
+        return new Charge(account, id, currency, amount, amount, created, trusted, ownFormat, release, move);
+    }
+
     /** Whether it is a named charge of which no captured total is known. */
     public boolean lacksTotal() {
         return captured == 0 && !id.isEmpty();

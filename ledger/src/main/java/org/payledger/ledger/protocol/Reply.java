@@ -266,6 +266,10 @@ public sealed interface Reply {
     @Tag(100)
     record Notices(int shard, long touched, ParkedPage page, boolean more) implements Reply {}
 
+    @Tag(234)
+    @Since(9)
+    record WaitingCharges(List<WaitingCharge> charges, byte[] cursor) implements Reply {}
+
     /** The key's reservation named this shard, but has had no result here and may have been redirected. */
     @Tag(103)
     record Unsure() implements Reply {}

@@ -58,7 +58,7 @@ public final class Traits {
             case Query.Moves _,Query.FormerHomes _,Query.MilestonesOf _,Query.NextToDiscard _ -> Freshness.RECENT;
             case Query.RivalRows _,Query.ImpliedReservations _,Query.RivalResults _,Query.Indexed _ -> Freshness.RECENT;
             case Query.Summing _,Query.UnindexedRecords _,Query.ChargeIndex _,Query.ChargeFile _ -> Freshness.RECENT;
-            case Query.Evictable _,Query.Aided _,Query.ListedUse _ -> Freshness.RECENT;
+            case Query.Evictable _,Query.Aided _,Query.ListedUse _,Query.WaitingCharges _ -> Freshness.RECENT;
         };
     }
 
@@ -79,7 +79,7 @@ public final class Traits {
             case Query.Referrals _,Query.Overdue _,Query.Backfill _ -> true;
             case Query.Horizon _,Query.Ties _,Query.Moves _,Query.MilestonesOf _,Query.NextToDiscard _ -> true;
             case Query.RivalRows _,Query.Doubts _,Query.ImpliedReservations _,Query.RivalResults _ -> true;
-            case Query.UnindexedRecords _,Query.Evictable _ -> true;
+            case Query.UnindexedRecords _,Query.Evictable _,Query.WaitingCharges _ -> true;
             case Query.Recount _,Query.Leaving _,Query.Status _ -> false;
         };
     }

@@ -133,6 +133,7 @@ final class Queries {
             case Query.IdleParts(byte[] cursor) -> state.spans.idleParts(cursor);
             case Query.ParkedKeys(byte[] cursor) -> state.early.due(cursor);
             case Query.ParkedNotices parked -> state.early.read(parked);
+            case Query.WaitingCharges(byte[] cursor) -> state.early.charges(cursor);
             case Query.Referrals _ -> state.cases.referrals();
             case Query.Horizon _ -> state.horizons.answer();
             case Query.Overdue _ -> state.overdue.find();

@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Ids;
@@ -77,11 +78,15 @@ final class ChargeFile {
     final boolean version6;
     /** Whether this reading plans moves by the rules of cluster version 8. It keeps to one set, though the version may change. */
     final boolean version8;
+    /** Whether it may store what came with cluster version 9. */
+    final boolean version9;
     @Nullable
     PaymentName name;
     String payment;
     /** The id of a payment that this reading has found in the ledger, or empty. It is not stored. */
     String knownPresent = "";
+    /** Whether a forced quorum may have taken back what it had noted. It is not stored. */
+    boolean mayHaveGoneBack;
     /** Whether this reading has found that its notices could confirm nothing more. It is not stored. */
     boolean confirmed;
     /** Whether this reading has found that its payment is a hold which ended with no capture. It is not stored. */
@@ -102,19 +107,24 @@ final class ChargeFile {
     /** The unpaid key or open hold that it took from a notification, unless a label has come since. */
     @Nullable
     PaymentName guess;
+    /** The {@link Leads} that it has met, the newest first, from cluster version 9. While it lacks a payment, each gets its notices. */
+    List<PaymentName> notified;
+    /** The refunds in Stripe's latest list of them, which are older than any that the file lacks. It is stored from cluster version 9. */
+    List<String> inList;
     Moves moves;
     Labels labels;
 
     private final List<Entry> entries;
 
-    ChargeFile(String account, String id, Stored stored, boolean version6, boolean version8) {
+    ChargeFile(String account, String id, Stored stored, int version, boolean isPlaced) {
         if (stored.format != FORMAT && stored.format != FORMAT_WITH_DISMISSAL) {
             throw new IllegalStateException("a charge's file has format " + stored.format);
         }
         this.account = account;
         this.id = id;
-        this.version6 = version6;
-        this.version8 = version8;
+        version6 = isPlaced || version >= Gateway.VERSION_6;
+        version8 = version >= Gateway.VERSION_8;
+        version9 = version >= Gateway.VERSION_9;
         name = stored.name;
         payment = stored.payment;
         vouched = stored.vouched;
@@ -125,6 +135,8 @@ final class ChargeFile {
         moves = margin.moves();
         settled = margin.settled();
         guess = margin.guess();
+        inList = Objects.requireNonNullElse(margin.inList(), List.of());
+        notified = Objects.requireNonNullElse(margin.notified(), List.of());
         closed = Objects.requireNonNullElse(margin.closed(), List.of());
         labels = Objects.requireNonNullElse(margin.labels(), Labels.NONE);
         entries = new ArrayList<>(stored.entries);
@@ -133,13 +145,19 @@ final class ChargeFile {
         listed.addAll(stored.listed);
     }
 
-    /** An entry past the limit is delivered or listed as an exception by its own event, and is then forgotten. */
+    /** An entry past the limit is forgotten. If it had to wait, Stripe is asked for it again. */
     Stored stored() {
         var margin = new Margin(notes.stored(), List.of(), settled.stream().limit(MAX_ENTRIES).toList(), moves,
-                labels.stored(), closed.isEmpty() ? null : closed, guess);
+                labels.stored(), closed.isEmpty() ? null : closed, guess, notified.isEmpty() ? null : notified,
+                version9 && !inList.isEmpty() ? inList : null);
         return new Stored(FORMAT, name, payment, vouched, fetched, state,
                 Stream.concat(margin.entry().stream(), entries.stream().limit(MAX_ENTRIES)).toList(),
                 listed.stream().limit(MAX_LISTED).toList());
+    }
+
+    void noteNotified(List<PaymentName> names) {
+        notified = Stream.concat(names.stream().filter(not(notified::contains)), notified.stream())
+                .limit(Leads.MAX_NAMES).toList();
     }
 
     /** Notes all that hold, before they are listed. Returns whether that has changed. */
@@ -160,7 +178,8 @@ final class ChargeFile {
 
     /** Adds what an object says of the charge and its adjustments. Its name is the caller's to judge. */
     void add(Sighting sighting) {
-        state = state.join(version6 ? sighting.stateOfCharge() : sighting.state());
+        ChargeState seen = version6 ? sighting.stateOfCharge() : sighting.state();
+        state = state.join(version9 ? seen : seen.beforeVersion9());
         if (version6) sighting.labels().forEach(label -> labels = labels.with(label));
         sighting.adjustments().forEach(version6 ? this::add : oldDisputes()::add);
     }
@@ -245,6 +264,11 @@ final class ChargeFile {
                 : Optional.empty();
     }
 
+    /** A notice that moves nothing, and that its key's sale takes unless the charge has departed from it. */
+    Notice probe() {
+        return new Notice.Authorized(charge(state.currency()));
+    }
+
     /** The notices that may have been sent under an earlier name, as far as they show in an exception. */
     List<String> described() {
         Charge charge = charge(state.currency());
@@ -291,8 +315,19 @@ final class ChargeFile {
         return entries.isEmpty() && state.refunded() == 0 && notes.equals(RefundNotes.NONE);
     }
 
+    boolean hasHadNoEvent() {
+        return name == null && state.equals(ChargeState.UNKNOWN) && isUntouched();
+    }
+
     boolean isFull() {
         return entries.size() >= MAX_ENTRIES;
+    }
+
+    /** Whether the ledger may lack an entry that it stores, and so also those for which there was no room. */
+    boolean owesWhatItKeeps() {
+        Adjustments verdicts = adjustments();
+        return entries.stream().limit(MAX_ENTRIES).filter(entry -> verdicts.of(entry.adjustment) == Verdict.COUNTS)
+                .anyMatch(Entry::owed);
     }
 
     /** The refunds and disputes that moved money, or may have, and that the ledger may lack. */

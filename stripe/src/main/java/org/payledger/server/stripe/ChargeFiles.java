@@ -80,10 +80,10 @@ final class ChargeFiles {
         if (charge.isEmpty() || event.context().isEmpty() || !event.account().isEmpty()) {
             return open(ledger, event.account(), charge);
         }
-        var own = new IndexRow(ledger, "", charge);
-        IndexRow earlier = own.saved.version() == 0 ? new IndexRow(ledger, event.context(), charge) : null;
+        OpenFile own = open(ledger, "", charge);
+        IndexRow earlier = own.file.hasHadNoEvent() ? new IndexRow(ledger, event.context(), charge) : null;
         return earlier == null || earlier.saved.version() == 0
-                ? new OpenFile(ledger, "", charge, own)
+                ? own
                 : new OpenFile(ledger, event.context(), charge, earlier);
     }
 

@@ -2,6 +2,8 @@ package org.payledger.server.stripe;
 
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.payledger.codec.Since;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Notice;
 import tools.jackson.databind.JsonNode;
@@ -15,10 +17,12 @@ import tools.jackson.databind.JsonNode;
  * @param declined whether the attempt failed. That ends a payment only if the money had been under way
  * @param refunded the largest running total of refunds
  * @param captureRequest the API request that made the final capture, or empty
+ * @param booked present if it has failed after Stripe had made a balance transaction for it
  */
 record ChargeState(String currency, long amount, long captured, long created, Stage stage, boolean declined,
-        long refunded, Release release, String captureRequest) {
-    static final ChargeState UNKNOWN = new ChargeState("", 0, 0, 0, Stage.AUTHORIZED, false, 0, Release.UNKNOWN, "");
+        long refunded, Release release, String captureRequest, @Since(9) @Nullable Boolean booked) {
+    static final ChargeState UNKNOWN = new ChargeState("", 0, 0, 0, Stage.AUTHORIZED, false, 0, Release.UNKNOWN, "",
+            null);
 
     /** Stripe books these when it submits them, and learns days later whether they were paid. */
     private static final Set<String> DEBITS = Set.of("ach_debit", "acss_debit", "au_becs_debit", "bacs_debit",
@@ -49,13 +53,13 @@ record ChargeState(String currency, long amount, long captured, long created, St
                 : charge.hasNonNull("amount_captured")
                         ? StripeMoney.orZero(charge, "amount_captured")
                         : closed ? amount : 0;
+        boolean booked = declined
+                && (charge.hasNonNull("balance_transaction") || charge.hasNonNull("failure_balance_transaction"));
         Stage stage;
         if (declined) {
-            boolean booked = charge.hasNonNull("balance_transaction")
-                    || charge.hasNonNull("failure_balance_transaction")
-                    || DEBITS.contains(charge.at("/payment_method_details/type").stringValue(""));
+            boolean begun = booked || DEBITS.contains(charge.at("/payment_method_details/type").stringValue(""));
             // With an intent, the customer may simply try another card.
-            stage = !charge.hasNonNull("payment_intent") ? Stage.ENDED : booked ? Stage.PROCESSING : Stage.AUTHORIZED;
+            stage = !charge.hasNonNull("payment_intent") ? Stage.ENDED : begun ? Stage.PROCESSING : Stage.AUTHORIZED;
         } else if (pending) {
             stage = Stage.PROCESSING;
         } else if (closed || captured > 0) {
@@ -71,7 +75,7 @@ record ChargeState(String currency, long amount, long captured, long created, St
                 ? releaseAtCapture(charge, event.before(), amount - captured)
                 : !closed && captured > 0 ? Release.NONE_AFTER_SEVERAL_CAPTURES : Release.UNKNOWN;
         return new ChargeState(StripeMoney.currency(charge), amount, captured, created == 0 ? event.time() : created,
-                stage, declined, refunded, release, atCapture ? event.request() : "");
+                stage, declined, refunded, release, atCapture ? event.request() : "", booked ? true : null);
     }
 
     private static Release releaseAtCapture(JsonNode charge, JsonNode before, long rest) {
@@ -115,13 +119,14 @@ record ChargeState(String currency, long amount, long captured, long created, St
         long created = stage == Stage.ENDED ? Envelope.micros(intent.path("created")) : 0;
         return new ChargeState(StripeMoney.currency(intent), StripeMoney.orZero(intent, "amount"),
                 collected ? received : 0, created == 0 ? event.time() : created, stage, declined, 0,
-                collected && !succeeded ? Release.NONE_AFTER_SEVERAL_CAPTURES : Release.UNKNOWN, "");
+                collected && !succeeded ? Release.NONE_AFTER_SEVERAL_CAPTURES : Release.UNKNOWN, "", null);
     }
 
     /** What an intent in this state shows of its latest charge. Its own amount may have changed since, and it may be much older. */
     ChargeState ofLatestCharge(long eventTime) {
         Release rest = release == Release.UNKNOWN && captured > 0 && captured >= amount ? Release.NONE : release;
-        return new ChargeState(currency, 0, captured, eventTime, stage, declined, refunded, rest, captureRequest);
+        return new ChargeState(currency, 0, captured, eventTime, stage, declined, refunded, rest, captureRequest,
+                booked);
     }
 
     /** @param other what one more object says */
@@ -136,7 +141,13 @@ record ChargeState(String currency, long amount, long captured, long created, St
                 created == 0 || (other.created != 0 && other.created < created) ? other.created : created,
                 stage.compareTo(other.stage) >= 0 ? stage : other.stage, declined || other.declined,
                 Math.max(refunded, other.refunded), release.compareTo(other.release) >= 0 ? release : other.release,
-                captureRequest.isEmpty() ? other.captureRequest : captureRequest);
+                captureRequest.isEmpty() ? other.captureRequest : captureRequest,
+                booked == null ? other.booked : booked);
+    }
+
+    ChargeState beforeVersion9() {
+        return new ChargeState(currency, amount, captured, created, stage, declined, refunded, release, captureRequest,
+                null);
     }
 
     private boolean showsCapture() {
@@ -145,7 +156,8 @@ record ChargeState(String currency, long amount, long captured, long created, St
 
     /** A cancellation gives the amount, currency and time of its intent, which may not be those of the charge. */
     ChargeState withoutCancellation() {
-        return new ChargeState("", 0, captured, 0, Stage.AUTHORIZED, declined, refunded, release, captureRequest);
+        return new ChargeState("", 0, captured, 0, Stage.AUTHORIZED, declined, refunded, release, captureRequest,
+                booked);
     }
 
     boolean failed() {
@@ -188,8 +200,9 @@ record ChargeState(String currency, long amount, long captured, long created, St
         return release == Release.NONE || release == Release.NONE_AFTER_SEVERAL_CAPTURES;
     }
 
+    /** A failure bears the total that it takes back, so that a report must have rows for both. */
     Optional<Notice> notice(Charge charge) {
-        if (failed()) return Optional.of(new Notice.Failed(charge));
+        if (failed()) return Optional.of(new Notice.Failed(booked == null || captured > 0 ? charge : charge.inFull()));
         if (stage == Stage.AUTHORIZED || lacksTotal()) return Optional.empty();
         return Optional.of(stage == Stage.PROCESSING ? new Notice.Processing(charge) : new Notice.Captured(charge));
     }

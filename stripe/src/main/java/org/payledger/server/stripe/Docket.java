@@ -1,17 +1,15 @@
 package org.payledger.server.stripe;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Charge;
-import org.payledger.ledger.model.tracking.PaymentView;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.server.http.Problem;
 import org.payledger.server.routing.BackgroundGateway;
@@ -39,32 +37,39 @@ record Docket(BackgroundGateway ledger, ChargeFiles files, boolean ignoreUnnamed
      * notes the ones that an operator had closed first.
      */
     void takeWaiting(ChargeFile file) {
-        if (!file.payment.isEmpty()) return;
-        Stream<String> closed = file.all().stream().filter(one -> wasClosed(file, one)).map(Adjustment::id);
-        file.closed = Stream.concat(file.closed.stream(), closed).distinct().limit(ChargeFile.MAX_ENTRIES).toList();
-        if (file.closed.isEmpty() || ledger.gateway().clusterVersion() < Gateway.VERSION_9) return;
-        Set<String> booked = booked(file);
-        file.closed = file.closed.stream().filter(id -> !booked.contains(id)).toList();
+        if (file.payment.isEmpty()) noteClosed(file, file.all().stream().filter(one -> wasClosed(file, one)));
     }
 
-    /** The refunds and disputes that a payment has taken under another name, so that only their copies were closed. */
-    private Set<String> booked(ChargeFile file) {
-        var naming = new Naming(ledger, file);
-        return new KnownCharges(ledger).candidates(file, files).payments().stream()
-                .flatMap(payment -> naming.find(payment.text()).stream())
-                .flatMap(payment -> payment.view().lines().stream()).filter(PaymentView.Line::reported)
-                .map(PaymentView.Line::idAtProcessor).collect(Collectors.toSet());
+    /** The same for those that had no room in the file, once Stripe has given them again. */
+    void takeForgotten(ChargeFile file) {
+        noteClosed(file, file.all().stream().skip(ChargeFile.MAX_ENTRIES).filter(one -> wasClosedUnnamed(file, one)));
     }
 
+    private static void noteClosed(ChargeFile file, Stream<Adjustment> closed) {
+        file.closed = Stream.concat(file.closed.stream(), closed.map(Adjustment::id)).distinct()
+                .limit(ChargeFile.MAX_ENTRIES).toList();
+    }
+
+    private boolean wasClosedUnnamed(ChargeFile file, Adjustment one) {
+        String text = Complaints.waiting(one);
+        return file.listed.contains(text)
+                && ledger.call(gateway -> gateway.notices.withdraw(Case.Kind.UNMATCHED, file.id, text))
+                        .join() instanceof Reply.Kept;
+    }
+
+    /** An operator has taken it over only if no sale has a copy of it, or can still get one. */
     private boolean wasClosed(ChargeFile file, Adjustment one) {
-        PaymentName key = file.name;
-        Optional<Reply> withdrawn = key == null
-                ? Optional.of(Complaints.waiting(one)).filter(file.listed::contains).map(text -> ledger
-                        .call(gateway -> gateway.notices.withdraw(Case.Kind.UNMATCHED, file.id, text)).join())
-                : file.described(one)
-                        .map(text -> ledger.call(gateway -> gateway.notices.withdrawUnmatched(key.text(), text))
-                                .join());
-        return withdrawn.filter(Reply.Kept.class::isInstance).isPresent();
+        PaymentName own = file.name;
+        if (own == null) return wasClosedUnnamed(file, one);
+        Predicate<PaymentName> closedUnder = key -> key.byKey() && file.described(one).filter(
+                text -> ledger.call(gateway -> gateway.notices.withdrawUnmatched(key.text(), text))
+                        .join() instanceof Reply.Kept)
+                .isPresent();
+        var naming = new Naming(ledger, file);
+        return closedUnder.test(own) && file.notified.stream()
+                .filter(other -> !other.equals(own)
+                        && (naming.isUnpaidKey(other) || naming.openSale(other).isPresent()))
+                .allMatch(closedUnder);
     }
 
     /**

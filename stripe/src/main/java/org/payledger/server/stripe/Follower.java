@@ -62,7 +62,7 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
             file.add(sighting);
             sighting.adjustments().forEach(one -> file.addUnlabelled(one, event));
             boolean version7 = ledger.gateway().clusterVersion() >= Gateway.VERSION_7;
-            file.notes = file.notes.withTotal(sighting, event, file.version6);
+            file.notes = file.notes.withTotal(sighting, event, file.version6, file.version9);
             if (version7)
                 file.notes = file.notes.withEdit(sighting.state(), event).withCapture(sighting.state(), event);
             boolean asked = noteTurn(file, sighting.turn());
@@ -70,7 +70,8 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
                     () -> api.object(Sighting.Kind.CHARGE, file.id, file.account));
             agrees &= naming.addOwnLabel(sighting.ownLabel());
             agrees &= lookUp(file, naming, sighting);
-            if (opened.mayHaveGoneBack() && (file.hasUnsentRelease() || !file.labels.astray().isEmpty()))
+            if (file.version9 && file.candidates != null) file.noteNotified(file.candidates.leads());
+            if (file.mayHaveGoneBack && (file.hasUnsentRelease() || !file.labels.astray().isEmpty()))
                 new Recollection(ledger, naming, file).recallSent();
             boolean moving = file.moves.target() != null;
             List<Notice> notices = moving ? List.of() : file.send(version7);
@@ -93,7 +94,7 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
             boolean overtaken = !opened.save();
             if (overtaken && changed) continue;
 
-            if (opened.mayHaveGoneBack() || file.id.isEmpty()) file.settle(Complaints.disproved(file));
+            if (file.mayHaveGoneBack || file.id.isEmpty()) file.settle(Complaints.disproved(file));
             docket().restate(file, subject(file), overtaken);
             settleDoubts(file, naming);
             if (hasVersion9()) agrees &= naming.compareWithLeads(() -> leadsToCompare(file, sighting));
@@ -107,14 +108,20 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
     private List<PaymentName> leadsToCompare(ChargeFile file, Sighting sighting) {
         boolean collects = sighting.state().holdsMoney() && sighting.adjustments().isEmpty()
                 && !event.is(Envelope.REFUNDED);
-        return collects && !file.id.isEmpty() ? files.leadsOf(ledger, file.id) : List.of();
+        return collects ? leadsIfAny(file) : List.of();
+    }
+
+    /** From cluster version 9, a notification tells the file too. But it cannot find one of a connected account. */
+    private List<PaymentName> leadsIfAny(ChargeFile file) {
+        boolean hasNone = file.version9 && file.account.isEmpty() && file.notified.isEmpty()
+                && !file.mayHaveGoneBack;
+        return hasNone || file.id.isEmpty() ? List.of() : files.leadsOf(ledger, file.id);
     }
 
     /** While the hold was open, such a key could still have been its capture's. */
     private void compareHoldWithNotifiedKeys(ChargeFile file) {
-        if (file.lacksPayment() || file.id.isEmpty() || !file.payment.startsWith(Ids.HOLD)) return;
-        files.leadsOf(ledger, file.id).stream().filter(PaymentName::byKey)
-                .forEach(new Naming(ledger, file)::compareWith);
+        if (file.lacksPayment() || !file.payment.startsWith(Ids.HOLD)) return;
+        leadsIfAny(file).stream().filter(PaymentName::byKey).forEach(new Naming(ledger, file)::compareWith);
     }
 
     /** Call it once the file is saved. A notification that has come since the search may have read the file too early. */
@@ -158,7 +165,7 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
         // Each return also has a charge.refund.updated, whose time may differ.
         if (event.is("refund.updated") && reported.way() == Turn.Way.RETURNED
                 && event.before().path("status").stringValue("").equals("succeeded")) {
-            file.notes = file.notes.withReturn(reported);
+            file.notes = file.notes.withReturn(reported, file.version9 ? event.name() : null);
         }
         return refund != null;
     }
@@ -224,12 +231,19 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
         // A release may have no event of its own.
         boolean lacksRelease = file.state.rest() > 0 && file.adjustments().lacksRelease()
                 && (event.is(Envelope.REFUNDED) || recollection.mayHaveRecordedRest());
-        if (file.missingRefunds().arePossible() || lacksRelease) {
-            api.refunds(file.id, file.account).ifPresent(page -> {
-                addFetched(file, naming, page.path("data").valueStream().toList());
-                if (!page.path("has_more").booleanValue(false)) file.notes = file.notes.explained();
+        boolean forgot = file.isFull() && (event.isNotification() || file.owesWhatItKeeps());
+        if (forgot) {
+            api.list(Sighting.Kind.DISPUTE, file.id, file.account).ifPresent(disputes -> disputes
+                    .forEach(dispute -> file.add(Sighting.of(Sighting.Kind.DISPUTE, dispute, event.fetched()))));
+        }
+        if (file.missingRefunds().arePossible() || lacksRelease || forgot) {
+            api.list(Sighting.Kind.REFUND, file.id, file.account).ifPresent(refunds -> {
+                addFetched(file, naming, refunds);
+                file.notes = file.notes.explained();
+                file.inList = refunds.stream().map(Envelope::idOf).limit(ChargeFile.MAX_ENTRIES).toList();
             });
         }
+        if (forgot && file.candidates != null) docket().takeForgotten(file);
         Adjustments adjustments = file.adjustments();
         for (Adjustment refund : file.all()) {
             if (!adjustments.mayBeRelease(refund) && !adjustments.mayHideRelease(refund)) continue;

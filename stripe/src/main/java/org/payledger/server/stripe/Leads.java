@@ -17,11 +17,11 @@ import org.payledger.server.routing.BackgroundGateway;
 final class Leads {
     /** No account has this name. */
     static final String ACCOUNT = "?";
+    static final int MAX_NAMES = 16;
 
     private static final Codec<Stored> CODEC = Codec.of(Stored.class);
     /** One id belongs to one account, which an organization's events may name in several ways. */
     private static final int MAX_ACCOUNTS = 8;
-    private static final int MAX_EARLIER = 15;
 
     /**
      * What a notification calls the charge's payment, which may not have taken it yet.
@@ -69,7 +69,7 @@ final class Leads {
         if (earlier.stream().map(Lead::name).anyMatch(name::equals)) return true;
         boolean keeps = !earlier.isEmpty() && ledger.gateway().clusterVersion() >= Gateway.VERSION_9;
         return set(new Stored(accounts(), name, Naming.now(ledger),
-                keeps ? earlier.stream().limit(MAX_EARLIER).toList() : null));
+                keeps ? earlier.stream().limit(MAX_NAMES - 1).toList() : null));
     }
 
     /** A key may be used again once it has expired. */

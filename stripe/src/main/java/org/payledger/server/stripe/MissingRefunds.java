@@ -1,7 +1,5 @@
 package org.payledger.server.stripe;
 
-import static java.util.function.Predicate.not;
-
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -12,7 +10,7 @@ record MissingRefunds(ChargeFile file, Adjustments known) {
     /** Whether it is worth asking. Stripe's times are whole seconds, so a total in the second of a failure may have followed it. */
     boolean arePossible() {
         return showInLargestTotal() || showInCount() || totalsAboveTheirRefunds(true).findAny().isPresent()
-                || file.notes.announced().anyMatch(this::isTied);
+                || file.notes.announced().anyMatch(this::isInDoubt);
     }
 
     /** Whether the largest running total is more than all known refunds. */
@@ -33,11 +31,12 @@ record MissingRefunds(ChargeFile file, Adjustments known) {
         return !file.isFull() && known.areFewerThan(file.notes.leastRefunds());
     }
 
-    /** Whether it needs the refunds of its own second, and those are too many to have all come before it. */
-    private boolean isTied(Total total) {
-        Predicate<Adjustment> standing = file.notes.standingAt(total, true);
-        return !file.isFull() && known.lacksRefunds(total.amount(), standing.and(not(total::announces)))
-                && !known.lacksRefunds(total.amount() + 1, standing);
+    /** Whether it adds up only with a refund that may have come after it. Only their API request ties a total to its own refund. */
+    private boolean isInDoubt(Total total) {
+        Predicate<Adjustment> isEarlier = refund -> refund.origin().created() < total.time()
+                || file.inList.contains(refund.id());
+        return !file.isFull() && known.lacksRefunds(total.amount(),
+                file.notes.standingAt(total, true).and(isEarlier.or(total::isCausedBy)));
     }
 
     private Stream<Total> totalsAboveTheirRefunds(boolean sameSecond) {

@@ -62,7 +62,8 @@ final class Naming {
         PaymentName first = file.name;
         if (first == null) return true;
         if (file.payment.isEmpty()) {
-            file.payment = resolve(first, file.state.created());
+            String sale = resolve(first, file.state.created());
+            file.payment = hasDeparted(first, sale) ? "" : sale;
             if (file.payment.isEmpty() && first.byKey() && mayHaveOutlivedItsKey())
                 file.payment = paymentThatHeard(first);
             // Earlier notices may have waited for too long.
@@ -79,6 +80,12 @@ final class Naming {
         boolean agrees = name.equals(first) || rename(first, name, payment);
         file.vouched |= !name.byKey() && !payment.isEmpty() && payment.equals(file.payment);
         return agrees;
+    }
+
+    /** Whether a key's sale remembers a move that the file has lost. The file then goes on as if that key had no sale. */
+    private boolean hasDeparted(PaymentName key, String sale) {
+        return file.mayHaveGoneBack && file.version9 && key.byKey() && !sale.isEmpty() && !file.id.isEmpty()
+                && find(sale).filter(this::hasThisCharge).isEmpty() && deliver(key, file.probe()) == Delivery.PARKED;
     }
 
     /**
@@ -277,10 +284,11 @@ final class Naming {
     private void leaveKey(BooleanSupplier isCurrent) {
         var left = new PaymentName(file.moves.leftKey(), true);
         PaymentName name = Objects.requireNonNull(file.name);
-        if (!left.equals(name) && !madeBy(left, file.payment) && !isRefusedKey(left) && mustFail(left, isCurrent)) {
-            deliver(left, file.failureUnderLeftKey(hasVersion7() ? file.moves.finalDeparture(now()) : null));
-        }
-        contradict(left, name, MOVED);
+        boolean fails = !left.equals(name) && !madeBy(left, file.payment) && !isRefusedKey(left)
+                && mustFail(left, isCurrent);
+        if (fails) deliver(left, file.failureUnderLeftKey(hasVersion7() ? file.moves.finalDeparture(now()) : null));
+        // The two may be the keys of a hold and its capture. If they are not, the ledger lists the notification.
+        if (fails || !file.notified.contains(left)) contradict(left, name, MOVED);
     }
 
     private boolean mustFail(PaymentName left, BooleanSupplier isCurrent) {
@@ -385,6 +393,8 @@ final class Naming {
 
     private boolean rename(PaymentName first, PaymentName name, String payment) {
         if (isFilesSale(payment) || madeBy(name, file.payment)) return true;
+        boolean isNotifiedHold = file.payment.startsWith(Ids.HOLD) && !file.notified.isEmpty();
+        if (isNotifiedHold && payment.isEmpty() && (mayCaptureHold(name) || madeBy(name, file.payment))) return true;
         if (isCorrected(name, payment)) {
             if (!file.payment.isEmpty()) file.moves = file.moves.leaving(name);
             return true;

@@ -1,6 +1,7 @@
 package org.payledger.server.stripe;
 
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.payledger.ledger.gateway.Gateway;
@@ -10,13 +11,15 @@ import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Release;
 import org.payledger.ledger.model.tracking.PaymentView;
 import org.payledger.ledger.model.tracking.Tracked;
+import org.payledger.ledger.protocol.WaitingCharge;
 import org.payledger.server.api.Notification;
 import org.payledger.server.routing.BackgroundGateway;
 
 /**
  * Lists what Stripe paid out of the charges that failed before cluster version 5. Release 0.4.0 kept such a refund in the
  * charge's file alone, if it had heard of the failure first. No notice is sent, so a recorded refund goes on counting.
- * It also tells the ledger what the file knows of the release of a partial capture from before version 7.
+ * It also tells the ledger what the file knows of the release of a partial capture from before version 7, and of a move
+ * that a forced quorum has lost.
  */
 public final class OldCharges implements FailedCharges {
     private final ChargeFiles files = new ChargeFiles();
@@ -56,6 +59,13 @@ public final class OldCharges implements FailedCharges {
                 ledger.call(new Notification(id, false, notice)::deliver).join();
             }
         }, Thread::startVirtualThread).whenCompleteAsync((_, _) -> {}, thread);
+    }
+
+    @Override
+    public CompletableFuture<Optional<Long>> departure(Gateway gateway, WaitingCharge waiting, WaitingCharge latest) {
+        var check = new MoveCheck(new BackgroundGateway(gateway, thread), files, waiting, latest);
+        return CompletableFuture.supplyAsync(check::departure, Thread::startVirtualThread)
+                .whenCompleteAsync((_, _) -> {}, thread);
     }
 
     /** Only an event takes a release back that the payment has counted, so one that it may have stays listed. */

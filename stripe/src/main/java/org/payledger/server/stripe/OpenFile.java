@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Codec;
-import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.notices.ChargeStore.Saving;
 import org.payledger.ledger.model.Ids;
 import org.payledger.ledger.model.Notice;
@@ -43,9 +42,8 @@ final class OpenFile {
         byte[] row = index == null ? new byte[0] : index.value();
         Placement placed = Placement.in(row);
         Stored stored = index == null || placed == null ? decode(row) : read(placed, index);
-        int version = ledger.gateway().clusterVersion();
-        file = new ChargeFile(account, charge, stored, placed != null || version >= Gateway.VERSION_6,
-                version >= Gateway.VERSION_8);
+        file = new ChargeFile(account, charge, stored, ledger.gateway().clusterVersion(), placed != null);
+        file.mayHaveGoneBack = homeWasForced || (index != null && index.mayHaveGoneBack());
         if (placement != null && !placement.isHold()) file.knownPresent = placement.payment(ids);
     }
 
@@ -61,11 +59,6 @@ final class OpenFile {
         if (atHome.version() != 0) return decode(atHome.value()).replacing(HOME, payment);
         Stored seed = decode(placed.seed());
         return homeWasForced && seed.name() == null ? seed.naming(payment) : seed;
-    }
-
-    /** Whether a forced quorum may have taken back what the file had noted. */
-    boolean mayHaveGoneBack() {
-        return homeWasForced || (index != null && index.mayHaveGoneBack());
     }
 
     /** Returns false if another node has changed the file since it was read. */

@@ -29,8 +29,9 @@ record RefundNotes(List<Total> totals, List<Failure> failures, List<String> take
      * @param time its event's
      * @param event the name of that event, from cluster version 6. An edit of the charge and its capture announce no refund,
      *        and have fixed names
+     * @param request the API request that caused that event, if it names one
      */
-    record Total(long amount, long time, @Since(6) @Nullable String event) {
+    record Total(long amount, long time, @Since(6) @Nullable String event, @Since(9) @Nullable String request) {
         private static final String EDIT = "";
         private static final String CAPTURE = "the capture";
 
@@ -48,6 +49,10 @@ record RefundNotes(List<Total> totals, List<Failure> failures, List<String> take
             return CAPTURE.equals(event);
         }
 
+        boolean isCausedBy(Adjustment refund) {
+            return refund.origin().apiRequest().equals(request);
+        }
+
         boolean announces(Adjustment refund) {
             return refund.isRefund() && refund.origin().created() == time;
         }
@@ -62,8 +67,10 @@ record RefundNotes(List<Total> totals, List<Failure> failures, List<String> take
      * @param time when it was last seen to stand so
      * @param dated the time of each event that announced a return
      * @param seen how often the file has gone to a return
+     * @param events the names of the last of those events, which tell two in one second apart
      */
-    record Turn(String refund, long time, Way way, List<Long> dated, int seen) {
+    record Turn(String refund, long time, Way way, List<Long> dated, int seen,
+            @Since(9) @Nullable List<String> events) {
         private static final Comparator<Turn> ORDER = Comparator.comparing((Turn turn) -> turn.way == Way.FAILED)
                 .thenComparingLong(Turn::time).thenComparing(Turn::way);
 
@@ -87,7 +94,7 @@ record RefundNotes(List<Total> totals, List<Failure> failures, List<String> take
                 case "failed", "canceled" -> Way.FAILED;
                 default -> Way.RETURNED;
             };
-            return new Turn(Envelope.idOf(refund), event.time(), way, List.of(), way == Way.RETURNED ? 1 : 0);
+            return new Turn(Envelope.idOf(refund), event.time(), way, List.of(), way == Way.RETURNED ? 1 : 0, null);
         }
 
         /** The number of its latest return, which tells that one's exception from those before it. */
@@ -97,7 +104,17 @@ record RefundNotes(List<Total> totals, List<Failure> failures, List<String> take
 
         private Turn followedBy(Turn next) {
             boolean again = way != Way.RETURNED && next.way == Way.RETURNED;
-            return new Turn(refund, Math.max(time, next.time), next.way, dated, returns() + (again ? 1 : 0));
+            return new Turn(refund, Math.max(time, next.time), next.way, dated, returns() + (again ? 1 : 0), events);
+        }
+
+        /** One that was noted without its name is taken for any other of its time. */
+        private Turn announcedAt(long at, @Nullable String event) {
+            List<String> named = Objects.requireNonNullElse(events, List.of());
+            boolean isKnown = (event != null && named.contains(event))
+                    || dated.subList(0, dated.size() - (event == null ? 0 : named.size())).contains(at);
+            if (isKnown || dated.size() == ChargeFile.MAX_ENTRIES) return this;
+            return new Turn(refund, time, way, Stream.concat(dated.stream(), Stream.of(at)).toList(), seen,
+                    event == null ? null : Stream.concat(named.stream(), Stream.of(event)).toList());
         }
     }
 
@@ -118,12 +135,13 @@ record RefundNotes(List<Total> totals, List<Failure> failures, List<String> take
         return with(reported, (known, news) -> Turn.ORDER.compare(known, news) >= 0 ? known : known.followedBy(news));
     }
 
-    /** Counts the very event of a return, since the success before it may be late. */
-    RefundNotes withReturn(Turn reported) {
-        return with(reported, (known, news) -> new Turn(known.refund, known.time, known.way,
-                Stream.concat(known.dated.stream(), Stream.of(news.time)).distinct().limit(ChargeFile.MAX_ENTRIES)
-                        .toList(),
-                known.seen));
+    /**
+     * Counts the very event of a return, since the success before it may be late.
+     *
+     * @param event its name, from cluster version 9
+     */
+    RefundNotes withReturn(Turn reported, @Nullable String event) {
+        return with(reported, (known, news) -> known.announcedAt(news.time, event));
     }
 
     private RefundNotes with(Turn turn, BinaryOperator<Turn> join) {
@@ -150,7 +168,7 @@ record RefundNotes(List<Total> totals, List<Failure> failures, List<String> take
     }
 
     /** An object that was fetched may have failed long after its event, unless the event says so. */
-    RefundNotes withTotal(Sighting sighting, Envelope event, boolean version6) {
+    RefundNotes withTotal(Sighting sighting, Envelope event, boolean version6, boolean version9) {
         if (event.time() == 0 || event.type().isEmpty()) return this;
         if (sighting.adjustments().isEmpty() && !event.is(Envelope.REFUNDED)) return this;
         List<Failure> fresh = sighting.adjustments().stream()
@@ -159,7 +177,8 @@ record RefundNotes(List<Total> totals, List<Failure> failures, List<String> take
         List<Failure> all = Stream.concat(fresh.stream(),
                 failures.stream().filter(old -> fresh.stream().noneMatch(one -> one.refund.equals(old.refund))))
                 .limit(ChargeFile.MAX_ENTRIES).toList();
-        var total = new Total(sighting.state().refunded(), event.time(), version6 ? event.name() : null);
+        var total = new Total(sighting.state().refunded(), event.time(), version6 ? event.name() : null,
+                version9 && !event.request().isEmpty() ? event.request() : null);
         Stream<Total> reported = event.is(Envelope.REFUNDED) && totals.stream().noneMatch(total::isSameAs)
                 ? Stream.of(total)
                 : Stream.empty();
@@ -175,13 +194,13 @@ record RefundNotes(List<Total> totals, List<Failure> failures, List<String> take
                 || totals.stream().anyMatch(total -> total.isOfAnEdit() && total.time >= event.time())) {
             return this;
         }
-        return with(new Total(charge.rest(), event.time(), Total.EDIT));
+        return with(new Total(charge.rest(), event.time(), Total.EDIT, null));
     }
 
     /** Keeps the time by which a capture had released its rest. */
     RefundNotes withCapture(ChargeState charge, Envelope event) {
         return charge.rest() > 0 && charge.restWasRefunded() && event.time() > 0
-                ? with(new Total(charge.rest(), event.time(), Total.CAPTURE))
+                ? with(new Total(charge.rest(), event.time(), Total.CAPTURE, null))
                 : this;
     }
 

@@ -3,6 +3,9 @@ package org.payledger.server.stripe;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.micrometer.core.instrument.Counter;
+import java.net.URLEncoder;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import org.payledger.server.healing.Remote;
@@ -21,6 +24,8 @@ import tools.jackson.databind.node.MissingNode;
 record StripeApi(Remote remote, Counter forbidden) {
     static final String NOT_JSON = "the body is not valid JSON";
 
+    private static final int MAX_PAGES = 200;
+
     Optional<JsonNode> object(Sighting.Kind kind, String id, String account) {
         return object(kind, id, account, () -> {});
     }
@@ -35,9 +40,19 @@ record StripeApi(Remote remote, Counter forbidden) {
         return get("/v1/balance_transactions/", id, "", account, () -> {});
     }
 
-    /** A page of a charge's newest refunds. */
-    Optional<JsonNode> refunds(String charge, String account) {
-        return get("/v1/refunds?limit=100&charge=", charge, "", account, () -> {});
+    /** All of a charge's refunds or disputes, the newest first, or as many as a payment can have. */
+    Optional<List<JsonNode>> list(Sighting.Kind kind, String charge, String account) {
+        List<JsonNode> all = new ArrayList<>();
+        String after = "";
+        for (int pages = 0; pages < MAX_PAGES; pages++) {
+            JsonNode page = get("/v1/" + kind.collection + "?limit=100&charge=", charge, after, account, () -> {})
+                    .orElse(null);
+            if (page == null) return Optional.empty();
+            page.path("data").forEach(all::add);
+            if (!page.path("has_more").booleanValue(false) || page.path("data").isEmpty()) break;
+            after = "&starting_after=" + URLEncoder.encode(Envelope.idOf(all.getLast()), UTF_8);
+        }
+        return Optional.of(all);
     }
 
     private Optional<JsonNode> get(String prefix, String id, String suffix, String account, Runnable missing) {

@@ -40,7 +40,7 @@ class ChargeFilesTest {
         if (forced) IntStream.range(0, 3).forEach(ledger::force);
         var restored = new BackgroundGateway(restore().gateway(loop), loop);
         assertThat(restored.call(gateway -> gateway.forcedQuorums(0)).join()).isZero();
-        assertThat(new ChargeFiles().open(restored, "", "ch_0").mayHaveGoneBack()).isEqualTo(forced);
+        assertThat(new ChargeFiles().open(restored, "", "ch_0").file.mayHaveGoneBack).isEqualTo(forced);
     }
 
     @ParameterizedTest

@@ -6,12 +6,15 @@ import com.google.gson.JsonParser;
 import com.stripe.model.BalanceTransaction;
 import com.stripe.model.Charge;
 import com.stripe.model.ChargeSearchResult;
+import com.stripe.model.Dispute;
+import com.stripe.model.DisputeCollection;
 import com.stripe.model.Event;
 import com.stripe.model.EventCollection;
 import com.stripe.model.HasId;
 import com.stripe.model.PaymentIntent;
 import com.stripe.model.Refund;
 import com.stripe.model.RefundCollection;
+import com.stripe.model.StripeCollection;
 import com.stripe.model.StripeObject;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.time.Instant;
@@ -23,6 +26,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -110,12 +114,10 @@ final class StripeAccount {
     synchronized String answer(QueryStringDecoder query) {
         if (query.path().equals("/v1/events")) return list(query);
         lookUps.add(query.path());
-        if (query.path().equals("/v1/refunds")) {
-            var page = new RefundCollection();
-            page.setData(objects.values().stream().filter(Refund.class::isInstance).map(Refund.class::cast)
-                    .filter(refund -> refund.getCharge().equals(parameter(query, "charge", ""))).toList().reversed());
-            return page.toJson();
-        }
+        if (query.path().equals("/v1/refunds"))
+            return page(new RefundCollection(), Refund.class, Refund::getCharge, query);
+        if (query.path().equals("/v1/disputes"))
+            return page(new DisputeCollection(), Dispute.class, Dispute::getCharge, query);
         if (query.path().equals("/v1/charges/search")) return search(query);
         StripeObject object = objects.get(query.path().substring(query.path().lastIndexOf('/') + 1));
         if (object == null) return "404";
@@ -125,6 +127,19 @@ final class StripeAccount {
             json.add("payment_intent", JsonParser.parseString(intent.toJson()));
         }
         return json.toString();
+    }
+
+    private <T extends HasId> String page(StripeCollection<T> page, Class<T> kind, Function<T, String> chargeOf,
+            QueryStringDecoder query) {
+        String after = parameter(query, "starting_after", "");
+        List<T> older = objects.values().stream().filter(kind::isInstance).map(kind::cast)
+                .filter(one -> chargeOf.apply(one).equals(parameter(query, "charge", ""))).toList().reversed().stream()
+                .dropWhile(one -> !after.isEmpty() && !one.getId().equals(after)).skip(after.isEmpty() ? 0 : 1)
+                .toList();
+        int limit = Integer.parseInt(parameter(query, "limit", "10"));
+        page.setData(older.stream().limit(limit).toList());
+        page.setHasMore(older.size() > limit);
+        return page.toJson();
     }
 
     /** It knows only the query for charges that have a key in their metadata. */

@@ -6,8 +6,11 @@ import com.stripe.model.Dispute;
 import com.stripe.model.Event;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -15,7 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.server.api.TestProcessor;
-import org.payledger.testkit.KnownIssue;
+import tools.jackson.databind.JsonNode;
 
 /** Charges that notifications call by other names than their labels, or than each other. */
 class StripeLeadsTest extends StripeScript {
@@ -103,7 +106,6 @@ class StripeLeadsTest extends StripeScript {
     }
 
     @Test
-    @KnownIssue(symptom = "the exceptions.*contradiction")
     void aChargeMayHaveBothKeysBeforeItsHoldIsPlaced() {
         labelBeforeTheHold();
         assertThat(rig.available("auth")).isEqualTo(5_000);
@@ -111,7 +113,6 @@ class StripeLeadsTest extends StripeScript {
     }
 
     @Test
-    @KnownIssue(symptom = "the money before the repeat.*5000L.* 0L")
     void soMayOneOfAConnectedAccountThatIsNotListed() {
         rig.account.connected = "acct_seller";
         Sale sale = labelBeforeTheHold();
@@ -121,8 +122,51 @@ class StripeLeadsTest extends StripeScript {
         assertThat(before).as("the money before the repeat").isEqualTo(5_000);
     }
 
+    /** The steps are the notification, the label, the hold and the capture. */
+    @ParameterizedTest
+    @ValueSource(strings = {"n l h c", "n h l c", "n h c l", "l n h c", "l h n c", "l h c n", "h n l c", "h n c l",
+            "h l n c", "h l c n", "h c n l", "h c l n"})
+    void theTwoKeysOfASaleMayComeInAnyOrder(String order) {
+        for (String account : new String[]{null, "acct_seller"}) {
+            rig.account.connected = account;
+            Sale sale = new Sale(rig.account, 5_000, "usd", Map.of()).pay();
+            sale.refund(500);
+            rig.push();
+            String auth = "auth-" + account;
+            String hold = "";
+            for (String step : order.split(" ")) {
+                switch (step) {
+                    case "n" -> notifyKey(auth, sale);
+                    case "l" -> sale.relabel(Map.of("payledger_key", "capture-" + account));
+                    case "h" -> hold = rig.hold(auth, 5_000);
+                    default -> rig.capture(hold, "capture-" + account, 5_000);
+                }
+                rig.push();
+            }
+            assertThat(rig.available(auth)).as(auth).isEqualTo(4_500);
+            assertThat(rig.exceptions()).as(auth).isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"payment, contradiction", "capture, contradiction", "void, unmatched"})
+    void aNotifiedKeyThatMakesAnotherSaleGetsNothingAndIsListed(String sequel, String kind) {
+        Sale sale = new Sale(rig.account, 5_000, "usd", Map.of()).pay();
+        rig.push();
+        notifyKey("wrong", sale);
+        sale.relabel(Map.of("payledger_key", "right"));
+        rig.push();
+        switch (sequel) {
+            case "payment" -> rig.payByCard("wrong", 5_000);
+            case "capture" -> rig.capture(rig.hold("wrong", 5_000), "third", 5_000);
+            default -> rig.node.keyed("/v1/holds/" + rig.hold("wrong", 5_000) + "/void", "void", "{}");
+        }
+        rig.payByCard("right", 5_000);
+        assertThat(List.of(rig.available("wrong"), rig.available("right"))).containsExactly(0L, 5_000L);
+        assertThat(rig.exceptionKinds()).containsExactly(kind);
+    }
+
     @Test
-    @KnownIssue(symptom = "the money before the repeat.*5000L.*3000L")
     void aDisputeMayBeWonAfterTheClosingAndBeforeTheRightKeyPays() throws InterruptedException {
         Sale sale = new Sale(rig.account, 5_000, "usd", Map.of()).pay();
         notifyKey("right", sale);
@@ -142,5 +186,25 @@ class StripeLeadsTest extends StripeScript {
         assertThat(rig.available("right")).isEqualTo(5_000);
         assertThat(rig.exceptions()).isEmpty();
         assertThat(before).as("the money before the repeat").isEqualTo(5_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"first, 3000", "second, 3000", "first second, 5000"})
+    void anOperatorHasTakenADisputeOverOnlyIfEachCopyIsClosed(String closed, long left) throws InterruptedException {
+        Sale sale = new Sale(rig.account, 5_000, "usd", Map.of()).pay();
+        notifyKey("first", sale);
+        notifyKey("second", sale);
+        Dispute dispute = sale.withdraw(sale.inquire(2_000), "needs_response");
+        rig.push();
+        rig.ledger.skip(Duration.ofDays(2));
+        Supplier<List<JsonNode>> copies = () -> rig.exceptions().stream()
+                .filter(one -> one.toString().contains(dispute.getId())).toList();
+        rig.tendUntil(() -> Stream.of("first", "second").allMatch(copies.get().toString()::contains));
+        copies.get().stream().filter(one -> Stream.of(closed.split(" ")).anyMatch(one.toString()::contains))
+                .forEach(one -> rig.background
+                        .call(gateway -> gateway.closeCase(one.required("id").asString(), "seen")).join());
+        rig.payByCard("third", 5_000);
+        notifyKey("third", sale);
+        assertThat(rig.available("third")).isEqualTo(left);
     }
 }

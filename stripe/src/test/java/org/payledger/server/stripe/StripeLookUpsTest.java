@@ -95,6 +95,7 @@ class StripeLookUpsTest extends StripeScript {
 
     @Test
     void aChargeIsLookedUpOnlyIfNoEventHasToldOfIt() {
+        rig.account.namesRequests = true;
         Sale sale = sale().pay();
         rig.account.take();
         sale.refund(100);

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.server.api.TestProcessor;
+import org.payledger.testkit.KnownIssue;
 
 /** A notification in the ledger's own format confirms a payment of 5000, which Stripe has not kept for it. */
 class StripeNotifiedLossesTest {
@@ -54,6 +55,17 @@ class StripeNotifiedLossesTest {
     }
 
     @Test
+    void soDoesOneThatIsBeingFollowedAsTheNotificationComes() {
+        boolean paused = true;
+        for (int calls = 0; paused; calls++) {
+            Sale sale = sale(Map.of("payledger_payment", rig.payByCard("a" + calls, AMOUNT))).pay();
+            String other = rig.payByCard("b" + calls, AMOUNT);
+            paused = rig.sendPausing(rig.account.take().getLast(), calls, () -> confirm(other, sale));
+            assertThat(rig.exceptionKinds()).as("the exceptions").hasSize(calls + 1).containsOnly("contradiction");
+        }
+    }
+
+    @Test
     void twoNotifiedPaymentsOfAnUnlabelledChargeAreAContradiction() {
         Sale sale = sale(Map.of()).pay();
         confirm(rig.payByCard("a", AMOUNT), sale);
@@ -74,6 +86,46 @@ class StripeNotifiedLossesTest {
         pushOnly("refund.created");
         confirm(rig.payByCard("shop", AMOUNT), sale);
         assertThat(rig.available("shop")).isEqualTo(500);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void norDoesAnEqualOneOfTheSameSecond(boolean labelled, boolean namesRequests) {
+        String payment = rig.payByCard("shop", AMOUNT);
+        Sale sale = sale(labelled ? Map.of("payledger_payment", payment) : Map.of()).pay();
+        rig.push();
+        sale.refund(2_000);
+        rig.account.second--;
+        sale.refund(2_000);
+        List<Event> events = rig.account.take();
+        for (int index = 0; namesRequests && index < events.size(); index++) {
+            events.get(index).setRequest(new Event.Request());
+            events.get(index).getRequest().setId("req_" + index / 2);
+        }
+        rig.send(List.of(events.get(2), events.get(1)));
+        confirm(payment, sale);
+        assertThat(rig.available("shop")).isEqualTo(1_000);
+    }
+
+    @Test
+    void aTotalHoldsBackMoreRefundsThanOnePageLists() {
+        Sale sale = sale(Map.of("payledger_payment", rig.payByCard("shop", AMOUNT))).pay();
+        for (int count = 0; count < 101; count++)
+            sale.refund(10);
+        rig.send(List.of(rig.account.take().getLast()));
+        assertThat(rig.available("shop")).isEqualTo(3_990);
+    }
+
+    @Test
+    @KnownIssue(symptom = "what a payout could take.*3000L.*5000L")
+    void aTotalHoldsBackARefundThatStripesListLacks() {
+        Sale sale = sale(Map.of("payledger_payment", rig.payByCard("shop", AMOUNT))).pay();
+        rig.push();
+        sale.refund(2_000);
+        rig.answers = _ -> "{\"object\":\"list\",\"data\":[],\"has_more\":false}";
+        pushOnly("charge.refunded");
+        assertThat(rig.exceptionKinds()).containsExactly("unmatched");
+        assertThat(rig.available("shop")).as("what a payout could take").isEqualTo(3_000);
     }
 
     @Test

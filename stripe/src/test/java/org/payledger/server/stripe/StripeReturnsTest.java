@@ -24,7 +24,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.server.healing.FakeProcessor;
 import org.payledger.server.healing.Remote;
-import org.payledger.testkit.KnownIssue;
 
 /** A refund that has succeeded comes back, and is listed until it ends. */
 @Tag("slow")
@@ -73,7 +72,6 @@ class StripeReturnsTest extends StripeScript {
     }
 
     @Test
-    @KnownIssue(symptom = "the second return.*\\[\\]")
     void soIsOneInTheSecondOfTheFirstWhoseSuccessWasMissed() {
         var refund = sale().pay().refund(3_000);
         comeBack(refund);

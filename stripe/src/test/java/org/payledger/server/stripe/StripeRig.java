@@ -212,7 +212,7 @@ final class StripeRig implements AutoCloseable {
     /** Forces a shard's quorum, which loses nothing by itself, and mends it. */
     void force(int shard) throws InterruptedException {
         ledger.force(shard);
-        Janitor janitor = new Janitor(background.gateway(), shard);
+        Janitor janitor = new Janitor(background.gateway(), shard, new OldCharges(loop));
         janitor.noteForcedQuorums(1);
         FakeProcessor.await(() -> background.call(gateway -> {
             janitor.run();

@@ -116,6 +116,23 @@ class StripeTest extends StripeScript {
     }
 
     @Test
+    void anEventThatCollectsNeedsOnlyTheShardsOfItsPaymentAndItsIndex() {
+        var payment = rig.background.call(gateway -> gateway.findByKey("k")).join().orElseThrow();
+        int shard = ((Outcome.Applied<Tracked>) payment).value().recorded().shard();
+        List<String> answers = new ArrayList<>();
+        for (int round = 0; round < 12; round++) {
+            rig.ledger.down().clear();
+            Sale sale = new Sale(rig.account, 10_000, "usd", Map.of("payledger_payment", id)).authorize();
+            rig.push();
+            if (StripeRig.shardOf(sale) != shard) continue;
+            rig.ledger.down().add(1 - shard);
+            sale.capture(10_000);
+            answers.addAll(rig.push());
+        }
+        assertThat(answers).isNotEmpty().allMatch(answer -> answer.startsWith("200"));
+    }
+
+    @Test
     void aThinEventNeedsNoMoreShardsThanItsFullOne() {
         var payment = rig.background.call(gateway -> gateway.findByKey("k")).join().orElseThrow();
         int other = 1 - ((Outcome.Applied<Tracked>) payment).value().recorded().shard();

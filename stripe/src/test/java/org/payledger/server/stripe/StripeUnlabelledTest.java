@@ -16,7 +16,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.server.api.TestProcessor;
-import org.payledger.testkit.KnownIssue;
 
 /** Charges with no label, which the ledger knows from notifications in its own format. */
 class StripeUnlabelledTest extends StripeScript {
@@ -195,7 +194,6 @@ class StripeUnlabelledTest extends StripeScript {
     }
 
     @Test
-    @KnownIssue(symptom = "the merchant's money.*4499.*4500")
     void moreRefundsThanAFileKeepsMayWaitForTheNotification() throws IOException {
         restart(true, true);
         Sale sale = unlabelled("usd");
@@ -204,6 +202,32 @@ class StripeUnlabelledTest extends StripeScript {
         pushOnly("refund.created");
         confirm(rig.payByCard("card", 5_000), sale);
         assertThat(rig.available("card")).as("the merchant's money").isEqualTo(4_499);
+        Sale other = unlabelled("usd");
+        other.listsRefunds = true;
+        for (int count = 0; count < ChargeFile.MAX_ENTRIES; count++)
+            other.refund(1);
+        rig.send(List.of(rig.account.take().getLast()));
+        other.withdraw(other.inquire(1_000), "needs_response");
+        rig.push();
+        confirm(rig.payByCard("disputed", 5_000), other);
+        assertThat(rig.available("disputed")).isEqualTo(3_500);
+        assertThat(rig.exceptions()).isEmpty();
+    }
+
+    @Test
+    void aClosedExceptionCountsThoughTheFileHadNoRoomForItsRefund() {
+        Sale sale = unlabelled("usd");
+        sale.listsRefunds = true;
+        for (int count = 0; count < ChargeFile.MAX_ENTRIES; count++)
+            sale.refund(1);
+        rig.send(List.of(rig.account.take().getLast()));
+        String booked = sale.refund(700).getId();
+        pushOnly("refund.created");
+        rig.exceptions().stream().filter(one -> one.toString().contains(booked)).forEach(one -> rig.background
+                .call(gateway -> gateway.closeCase(one.required("id").asString(), "booked")).join());
+        confirm(rig.payByCard("card", 5_000), sale);
+        assertThat(rig.available("card")).isEqualTo(4_500);
+        assertThat(rig.exceptions()).isEmpty();
     }
 
     @Test

@@ -264,6 +264,17 @@ class ReconcileTest {
     }
 
     @Test
+    void aDebitThatNeverSucceededNeedsBothRowsIfStripeBookedIt() throws IOException, InterruptedException {
+        String debit = "'amount':10000,'payment_intent':'pi','payment_method_details':{'type':'sepa_debit'}";
+        stripe("charge.failed", "'id':'unbooked_#'," + debit);
+        assertThat(since(start)).isEqualTo("0");
+        stripe("charge.pending", "'id':'ch_#'," + debit);
+        stripe("charge.failed", "'id':'ch_#','balance_transaction':'txn'," + debit);
+        assertThat(since(start)).startsWith("4; missing_in_report charge");
+        assertThat(since(start, "charge,ch_#,100.00,nok,#", "charge_failure,ch_#,-100.00,nok,#")).isEqualTo("0");
+    }
+
+    @Test
     void theRowsOfABouncedDebitMayBearTheLabelOfItsIntentsNextPayment() throws IOException, InterruptedException {
         String debit = "'id':'py_#','amount':10000,'payment_intent':'pi','balance_transaction':'txn'";
         stripe("charge.pending", debit);

@@ -58,8 +58,10 @@ class VerdictsTest {
             if (booked && !atOnce) book(Category.CHARGE, id, 1000);
             pause();
             if (booked && !succeeds) book(Category.CHARGE_FAILURE, id, -1000);
-            if (succeeds) captured = 1000;
+            // Before cluster version 9, a failure did not say that it was booked.
+            if (succeeds || (booked && seed % 3 == 0)) captured = 1000;
             tell(succeeds ? News.PAYMENT_SUCCEEDED : News.PAYMENT_FAILED, id, "", 0, 0);
+            if (!succeeds) captured = 0;
         }
 
         private void capture(long amount, long released) {

@@ -90,7 +90,7 @@ public final class Janitor {
         this.gateway = gateway;
         calls = gateway.calls;
         this.shard = shard;
-        rebuilder = new ReservationRebuilder(gateway, shard);
+        rebuilder = new ReservationRebuilder(gateway, shard, charges);
         settled = new SettledNotices(gateway, shard);
         StrayLinks strayLinks = new StrayLinks(calls, shard, gateway.rules().idleMicros());
         SharedHorizon horizon = new SharedHorizon(gateway);

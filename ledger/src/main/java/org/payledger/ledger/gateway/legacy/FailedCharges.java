@@ -1,11 +1,16 @@
 package org.payledger.ledger.gateway.legacy;
 
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.tracking.Tracked;
+import org.payledger.ledger.protocol.WaitingCharge;
 
-/** Whoever may know more than the ledger of the charges that failed before cluster version 5, or were captured in part before 7. */
+/**
+ * Whoever may know more than the ledger of the charges that failed before cluster version 5, were captured in part before 7, or
+ * moved just before a forced quorum.
+ */
 @FunctionalInterface
 public interface FailedCharges {
     /** For a ledger that has no processor's adapter before it. */
@@ -17,5 +22,14 @@ public interface FailedCharges {
     /** Tells the ledger if no refund of a payment is the release of its charge's uncaptured rest. It is called likewise. */
     default CompletableFuture<Void> tellOfRelease(Gateway gateway, Tracked payment) {
         return CompletableFuture.allOf();
+    }
+
+    /**
+     * The generation in which a charge has left the key under which it waits, if it has. It is called likewise, while a shard is in doubt.
+     *
+     * @param latest where it waits in its latest generation, on any shard
+     */
+    default CompletableFuture<Optional<Long>> departure(Gateway gateway, WaitingCharge waiting, WaitingCharge latest) {
+        return CompletableFuture.completedFuture(Optional.empty());
     }
 }

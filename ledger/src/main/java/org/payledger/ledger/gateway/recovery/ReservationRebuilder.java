@@ -16,6 +16,7 @@ import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.calls.Calls;
 import org.payledger.ledger.gateway.calls.Futures;
 import org.payledger.ledger.gateway.calls.Unavailable;
+import org.payledger.ledger.gateway.legacy.FailedCharges;
 import org.payledger.ledger.gateway.moves.LostTime;
 import org.payledger.ledger.model.Case;
 import org.payledger.ledger.protocol.Command;
@@ -45,11 +46,13 @@ public final class ReservationRebuilder {
     private final Calls calls;
     private final int shard;
     private final LostTime lostTime;
+    private final FailedCharges adapter;
     private @Nullable Search search;
     private boolean neverForced;
 
-    public ReservationRebuilder(Gateway gateway, int shard) {
+    public ReservationRebuilder(Gateway gateway, int shard, FailedCharges adapter) {
         this.gateway = gateway;
+        this.adapter = adapter;
         calls = gateway.calls;
         this.shard = shard;
         lostTime = new LostTime(calls, shard);
@@ -109,6 +112,7 @@ public final class ReservationRebuilder {
         private final Map<Integer, byte[]> cursors = new HashMap<>();
         private final BitSet searched = new BitSet();
         private final KeptTails tails = new KeptTails(gateway, shard);
+        private final LostDepartures departures = new LostDepartures(gateway, shard, adapter);
         /** A page that skips old reservations may take too long. So each that fails is followed by ever more that do not. */
         private long plainPages;
         private int failures;
@@ -127,7 +131,7 @@ public final class ReservationRebuilder {
                             : fetchAll(calls.shards()).thenApply(_ -> Reply.OK))
                     .thenCompose(
                             _ -> scope.isOld ? OldLossRecovery.afterSearch(calls, scope.wide) : completedFuture(true))
-                    .thenCompose(_ -> end(since));
+                    .thenCompose(_ -> departures.restore()).thenCompose(_ -> end(since));
         }
 
         /** Has every shard note the {@link KnownForcings}, and gives their answers. */

@@ -2,10 +2,15 @@ package org.payledger.ledger.shard.payments;
 
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.shard.accounts.HoldNotices;
+import org.payledger.ledger.shard.cases.Cases;
+import org.payledger.ledger.shard.cases.PaymentCase;
 import org.payledger.ledger.shard.journal.PaymentRows;
 import org.payledger.ledger.shard.state.Header;
 import org.payledger.ledger.shard.state.Rows;
@@ -22,11 +27,15 @@ public final class Departures {
     private final Rows<Charge.Move> rows;
     private final Header header;
     private final Payments payments;
+    private final HoldNotices holdNotices;
+    private final Cases cases;
 
-    Departures(Store store, Header header, Payments payments) {
+    Departures(Store store, Header header, Payments payments, HoldNotices holdNotices, Cases cases) {
         rows = new Rows<>(store, Table.PAYMENT_PARTS, Charge.Move.class);
         this.header = header;
         this.payments = payments;
+        this.holdNotices = holdNotices;
+        this.cases = cases;
     }
 
     /** Whether a notice that has just arrived is a step of a move by the older rules. Its sender must plan that again. */
@@ -42,6 +51,16 @@ public final class Departures {
             Charge charge = Notice.chargeOf(notice);
             if (charge != null && charge.move() != null) note(sale, charge, charge.move());
         }
+    }
+
+    /** Lists the notifications, among the notices that a new sale has not taken. A hold first waits for its capture. */
+    public void passOver(Recorded sale, Stream<Notice> left) {
+        if (!header.follows(RuleVersion.V0_9)) return;
+        List<Notice> notified = left.filter(Notice::collects)
+                .filter(notice -> Stream.ofNullable(Notice.chargeOf(notice)).anyMatch(Charge::hasOwnFormat)).toList();
+        if (notified.isEmpty() || (HoldNotices.isCardHold(sale) && holdNotices.setAside(sale, notified))) return;
+        notified.forEach(notice -> cases.raise(sale, new PaymentCase(Case.Kind.CONTRADICTION,
+                notice.describe() + " is not applied, since that charge has been labelled with another payment")));
     }
 
     /**

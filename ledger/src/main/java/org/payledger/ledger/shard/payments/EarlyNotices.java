@@ -4,9 +4,13 @@ import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Charge;
@@ -30,7 +34,9 @@ import org.payledger.ledger.protocol.Parked;
 import org.payledger.ledger.protocol.ParkedPage;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.protocol.WaitingCharge;
 import org.payledger.ledger.protocol.flat.KeyedCommand;
+import org.payledger.ledger.shard.accounts.HoldNotices;
 import org.payledger.ledger.shard.cases.Cases;
 import org.payledger.ledger.shard.journal.Journal;
 import org.payledger.ledger.shard.keys.KeyBook;
@@ -145,6 +151,18 @@ public final class EarlyNotices {
                         .toList();
     }
 
+    /** What a capture takes of its hold's notices. One that was set aside counts if its charge has come to the hold or the capture's key. */
+    public List<Notice> takenBy(KeyHash key, HoldNotices.Waiting onHold) {
+        if (onHold.aside() == null) return onHold.notices();
+        Queue queue = parked.get(key);
+        List<Notice> underKey = queue == null ? List.of() : Notice.withoutDeparted(parked.all(key, queue));
+        Set<String> charges = Stream.concat(onHold.notices().stream(), underKey.stream())
+                .flatMap(notice -> Stream.ofNullable(Notice.chargeOf(notice))).map(Charge::id)
+                .collect(Collectors.toSet());
+        return onHold.all().stream().filter(notice -> Stream.ofNullable(Notice.chargeOf(notice)).map(Charge::id)
+                .allMatch(charges::contains)).toList();
+    }
+
     /** Whether any notice could be waiting for an operation. */
     public boolean mayAwait(KeyedCommand command) {
         return header.parkedKeys > 0 || !command.early.isEmpty();
@@ -177,11 +195,14 @@ public final class EarlyNotices {
         // A charge that fails goes through all the parts that came before it.
         if (header.follows(RuleVersion.V0_7) && waiting.size() > MOST_IN_ORDER)
             waiting.sort(Comparator.comparing(notice -> !(notice instanceof Notice.Failed)));
-        payments.writer.together(payment, () -> Notice.withoutDeparted(waiting).forEach(notice -> requireDone(
+        List<Notice> taken = Notice.withoutDeparted(waiting);
+        payments.writer.together(payment, () -> taken.forEach(notice -> requireDone(
                 apply(key, queue, payment, notice, evidence, nets ? unposted.adding(notice) : Baseline.BEFORE))));
         PaymentTotals posted = unposted.since;
         if (posted != null && unposted.last != null)
             requireDone(payments.apply(journal.track(payment), unposted.last, evidence, (_, _) -> posted));
+        if (taken.size() < waiting.size())
+            payments.departures.passOver(payment, waiting.stream().filter(Predicate.not(Set.copyOf(taken)::contains)));
     }
 
     /**
@@ -270,6 +291,24 @@ public final class EarlyNotices {
             }
         }
         return new Reply.Names(due, page.next());
+    }
+
+    /** A page of the charges whose adapters' notices wait here. */
+    public Reply charges(byte[] cursor) {
+        Rows.Page<Queue> page = parked.keys(cursor, 0, SlotMap.SLOTS);
+        List<WaitingCharge> charges = new ArrayList<>();
+        int notices = 0;
+        for (Rows.Row<Queue> row : page.rows()) {
+            if (notices >= PACKED_PER_STEP) return new Reply.WaitingCharges(charges, row.key());
+            KeyHash key = ParkedNotices.keyOf(row.key());
+            Queue queue = row.value();
+            notices += parked.count(queue);
+            Verdict verdict = verdict(key, queue, null);
+            boolean isDecided = verdict instanceof Verdict.Apply || verdict instanceof Verdict.PassOn(Reply.Reserved _);
+            charges.addAll(
+                    WaitingCharge.among(parked.all(key, queue), queue.key(), queue.reservationTime(), !isDecided));
+        }
+        return new Reply.WaitingCharges(charges, page.next());
     }
 
     /** Deals with a page of a key's notices, or says where they belong. It replies {@link Reply.More} if some are left. */

@@ -113,7 +113,7 @@ public final class Payments {
         this.old = old;
         rows = new PaymentRows(store);
         writer = new PaymentWriter(header, journal, rows, cases);
-        departures = new Departures(store, header, this);
+        departures = new Departures(store, header, this, holdNotices, cases);
         groups = new NoticeGroups(header, journal, postings, this);
         oldReleases = new OldReleases(rows, cases);
         oldRequests = new OldRequests(store, rows, cases);
@@ -161,9 +161,10 @@ public final class Payments {
             return old.apply(tracked, fact, evidence);
         }
         if (!(tracked.recorded().cause() instanceof Cause.Payment made)) {
-            if (header.follows(RuleVersion.V0_9) && (early != null || notice instanceof Notice.Authorized))
-                indexCharge(notice, tracked.recorded());
-            return applyToHold(tracked, notice, evidence);
+            if (header.follows(RuleVersion.V0_9)) indexCharge(notice, tracked.recorded());
+            Reply reply = applyToHold(tracked, notice, evidence);
+            // So its sender can tell a hold that takes the charge from one that the charge has left.
+            return notice instanceof Notice.Authorized && reply instanceof Reply.Kept ? Reply.OK : reply;
         }
         if (notice instanceof Notice.Authorized) {
             indexCharge(notice, tracked.recorded());
@@ -228,7 +229,7 @@ public final class Payments {
     /** Whether what {@link #takesNotices} has taken one about a charge. */
     boolean hasHeardOf(Recorded sale, String charge) {
         return switch (journal.track(sale).sequel()) {
-            case null -> holdNotices.of(sale).stream().map(Notice::chargeOf)
+            case null -> holdNotices.of(sale).notices().stream().map(Notice::chargeOf)
                     .anyMatch(named -> named != null && named.id().equals(charge));
             case Sequel.Captured(TransactionId payment) -> hasHeardOf(journal.read(payment.position()), charge);
             case Sequel.Totalled(PaymentState state, _) ->
