@@ -11,9 +11,11 @@ import io.netty.util.concurrent.FastThreadLocalThread;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
@@ -30,6 +32,7 @@ public final class NettyLoop implements Loop {
     private static final Logger LOG = LoggerFactory.getLogger(NettyLoop.class);
     /** Tasks that keep making more must not hold up the sockets and the stages. */
     private static final long TASKS_NANOS = MILLISECONDS.toNanos(10);
+    private static final long LONG_TURN_NANOS = MILLISECONDS.toNanos(50);
     private static final long THREAD_RETRY_NANOS = MILLISECONDS.toNanos(100);
     private static final long UNTIL_WOKEN = 0;
     private static final long NO_WAIT = -1;
@@ -53,6 +56,10 @@ public final class NettyLoop implements Loop {
     /** Whether this turn makes frames or packets. One that does neither, as in a replay, would gain nothing by a rest. */
     private boolean sends;
     private boolean hasRemotePeers;
+    private final List<Runnable> interludes = new CopyOnWriteArrayList<>();
+    /** When the turn began, before any wait for its sockets. */
+    private long turnNanos;
+    private long nextInterludeNanos;
 
     NettyLoop(String name, IoEventLoopGroup group, IoHandlerFactory sockets, WorkerPools pools, Pace pace) {
         this.pools = pools;
@@ -140,6 +147,17 @@ public final class NettyLoop implements Loop {
         return pace.hasTimeToSpare();
     }
 
+    @Override
+    public Timer duringLongTurns(Runnable task) {
+        interludes.add(task);
+        return () -> interludes.remove(task);
+    }
+
+    @Override
+    public long unreadNanos() {
+        return nanoTime() - turnNanos;
+    }
+
     /** Only the loop itself may call this. */
     void noteRemotePeer() {
         hasRemotePeers = true;
@@ -160,15 +178,27 @@ public final class NettyLoop implements Loop {
     }
 
     private void run() {
-        Executor runner = NettyLoop::runLogged;
+        Executor runner = task -> {
+            runLogged(task);
+            interludeIfDue();
+        };
         Runnable tasks = () -> events.runNonBlockingTasks(TASKS_NANOS);
         while (!events.isTerminated()) {
             rest();
+            turnNanos = nanoTime();
+            nextInterludeNanos = turnNanos + LONG_TURN_NANOS;
             events.run(stages.isEmpty() ? UNTIL_WOKEN : NO_WAIT, TASKS_NANOS);
             if (!events.isShuttingDown()) stages.run(runner, tasks);
             if (sends) pace.turned(nanoTime(), hasRemotePeers);
             sends = false;
         }
+    }
+
+    private void interludeIfDue() {
+        if (nanoTime() - nextInterludeNanos < 0) return;
+        interludes.forEach(NettyLoop::runLogged);
+        stages.send(NettyLoop::runLogged);
+        nextInterludeNanos = nanoTime() + LONG_TURN_NANOS;
     }
 
     /** Goes on with work that it already has. No packet wakes it, so all that arrives meanwhile shares the next turn. */

@@ -81,6 +81,19 @@ public interface Loop extends Executor {
     }
 
     /**
+     * Runs a task again and again within any turn that is long, between its other tasks. {@link Stage#SEND} follows each time. A loop
+     * that is stopped, or stuck in one task, never runs it. Any thread may call this.
+     */
+    default Timer duringLongTurns(Runnable task) {
+        return () -> {};
+    }
+
+    /** For how long messages may have been waiting unread in its sockets. Only the loop itself may ask. */
+    default long unreadNanos() {
+        return 0;
+    }
+
+    /**
      * Schedules the next round of periodic work after about its period, at a moment that it shares with other such
      * work. Waking up is most of what an idle loop costs.
      */

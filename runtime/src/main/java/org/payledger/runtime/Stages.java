@@ -30,16 +30,21 @@ public final class Stages {
      * @param between runs the loop's ordinary tasks, so that what one stage causes is in time for the next
      */
     public void run(Executor runner, Runnable between) {
-        if (run(waiting.get(Stage.ANNOUNCE.ordinal()), runner)) run(waiting.get(Stage.SEND.ordinal()), runner);
+        if (run(waiting.get(Stage.ANNOUNCE.ordinal()), runner)) send(runner);
         for (int stage = Stage.APPLY.ordinal(); stage < waiting.size(); stage++) {
             if (run(waiting.get(stage), runner)) between.run();
         }
     }
 
+    /** Gives {@link Stage#SEND} an extra turn. A runner may call it after any task. */
+    public void send(Executor runner) {
+        run(waiting.get(Stage.SEND.ordinal()), runner);
+    }
+
     /** Returns whether there was any task. */
     private static boolean run(Queue<Runnable> tasks, Executor runner) {
         int due = tasks.size();
-        for (int left = due; left > 0; left--)
+        for (int left = due; left > 0 && !tasks.isEmpty(); left--)
             runner.execute(tasks.remove());
         return due > 0;
     }

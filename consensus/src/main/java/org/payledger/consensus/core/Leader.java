@@ -291,6 +291,11 @@ public final class Leader implements Role {
         if (!isQuorum(true, follower -> follower.wasHeardWithin(raft.timing.solitude()))) raft.follow(Raft.NOBODY);
     }
 
+    /** Owes a heartbeat to each follower that has not been sent anything lately, as after a tick. */
+    public void beat() {
+        ticked = true;
+    }
+
     @Override
     public long deadline() {
         return thrift.deadline();

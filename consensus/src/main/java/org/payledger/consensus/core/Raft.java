@@ -64,6 +64,7 @@ public final class Raft {
     private long unsureVotesAllowedUntil;
     private long suspendedUntil;
     private long glancedUntil;
+    private long unreadNanos;
     boolean owesAnnouncement;
     private Position committedElsewhere = Position.START;
 
@@ -218,6 +219,11 @@ public final class Raft {
         now = nanos;
     }
 
+    /** Says for how long messages may have been waiting unread. That time is not counted as a leader's silence. */
+    public void hasNotReadFor(long nanos) {
+        unreadNanos = nanos;
+    }
+
     /** Says how far the state machine has got. That decides nothing but who is best fit to lead. */
     public void hasApplied(long index) {
         applied = index;
@@ -326,7 +332,7 @@ public final class Raft {
 
     /** Takes the work that is due. */
     public Ready ready() {
-        if (now >= role.deadline()) role.expire();
+        if (now - (role instanceof Follower ? unreadNanos : 0) >= role.deadline()) role.expire();
         if (comeback.advance(log)) writeWanted = true;
         if (role instanceof Candidate candidate) candidate.decide();
         role.flush();

@@ -95,6 +95,10 @@ final class LocalReplica<A> implements Replica<A> {
         loop.execute(() -> {
             open();
             tick();
+            Loop.Timer beats = loop.duringLongTurns(() -> {
+                if (run != null) run.beat();
+            });
+            stopped.thenRun(beats::cancel);
         });
     }
 

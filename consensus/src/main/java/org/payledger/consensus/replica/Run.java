@@ -153,6 +153,14 @@ final class Run<A> {
         });
     }
 
+    /** Has a leader make its heartbeats now, since the loop's turn will not end in time for them. */
+    void beat() {
+        Leader leader = raft.leadership();
+        if (leader == null) return;
+        leader.beat();
+        jobs.guard(this::flush);
+    }
+
     /** The leadership, if it has applied all that came before it and is not handing over. */
     @Nullable
     Leadership serving() {
@@ -208,6 +216,7 @@ final class Run<A> {
     private void readClock() {
         now = clock.advance() - origin;
         raft.advanceTo(now);
+        raft.hasNotReadFor(loop.unreadNanos());
     }
 
     /** Ends what belonged to a leadership that is over. Entries that it committed are still answered. */
