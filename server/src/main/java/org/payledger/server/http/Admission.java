@@ -72,6 +72,8 @@ final class Admission {
      */
     private static final int REFUSING_SHARE = 4;
     private static final long MOST_REFUSING_NANOS = MILLISECONDS.toNanos(10);
+    /** Well short of the time after which a silent leader is replaced. */
+    private static final long LONGEST_SLICE_NANOS = MILLISECONDS.toNanos(20);
     /** What a lane finishes within the horizon when it serves a few dozen small requests a second. */
     private static final int BUSY_BYTES = 16 << 10;
     /** A caller's turn ends once it has started this cost, on one connection or on many. */
@@ -94,6 +96,8 @@ final class Admission {
     private long matchedRoom;
     private long startedInTurn;
     private long sliceNanos;
+    private long slicedNanos;
+    private long betweenSlicesNanos;
     private double finishedLately;
     private long nowNanos;
     private long servedNanos;
@@ -199,9 +203,12 @@ final class Admission {
         return underWay;
     }
 
-    /** A request of several {@linkplain #finished lengths} is costly to start too, so this turn gives as many slices of writes. */
+    /**
+     * A request of several {@linkplain #finished lengths} is costly to start too, so this turn gives as many slices of writes. Its share
+     * of the loop must not shrink as turns grow, so it gives half of the time since the lane's last slice, if that is more.
+     */
     void lengthen(int lengths) {
-        sliceNanos = lengths * Lane.WRITES.sliceNanos;
+        sliceNanos = Math.max(lengths * Lane.WRITES.sliceNanos, Math.min(betweenSlicesNanos / 2, LONGEST_SLICE_NANOS));
     }
 
     void started(int cost) {
@@ -230,6 +237,8 @@ final class Admission {
 
     /** Starts what fits in the room and in the lane's slice of a turn, and returns whether more would fit in the room. */
     boolean startSome() {
+        betweenSlicesNanos = nowNanos - slicedNanos;
+        slicedNanos = nowNanos;
         if (turns.isEmpty()) return false;
         long begun = stopwatch.getAsLong();
         sliceNanos = lane.sliceNanos;

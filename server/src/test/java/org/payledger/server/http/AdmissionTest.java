@@ -210,7 +210,6 @@ class AdmissionTest {
 
     /** Payments make each turn 50 ms long, and a thousand signed events come each second, which take 0.3 ms each to start. */
     @Test
-    @KnownIssue(symptom = "the events that were refused")
     void refusesNoSignedEventWhilePaymentsMakeEachTurnLong() {
         admission = new Admission(Lane.NOTIFICATIONS, 10L * ROOM, 10L * ROOM, () -> {
             if (!underWay.isEmpty()) admission.lengthen(4);
