@@ -66,11 +66,13 @@ final class Admission {
     /** Longer than a large cluster's round trip, so that the room can grow there. More would slow recovery. */
     private static final double HORIZON_NANOS = (double) MILLISECONDS.toNanos(300);
     /**
-     * A lane of writes may spend one part in this many of the time on refusals, so retries cannot keep a node below three
-     * quarters of its peak. Any other gets a quarter of that, unless it is {@link #late}. Refusals get no spare time, since
-     * the compiler and the store's workers need it to make the node fast again.
+     * A lane of writes may spend one part in this many of the time on refusals, so a flood cannot keep a node below four
+     * fifths of its peak. Refusals get no spare time, since the compiler and the store's workers need it to make the node fast again.
      */
-    private static final int REFUSING_SHARE = 4;
+    private static final int WRITES_REFUSING_SHARE = 6;
+    private static final int OTHERS_REFUSING_SHARE = 16;
+    /** That of any lane while it is {@link #late}. */
+    private static final int LATE_REFUSING_SHARE = 4;
     private static final long MOST_REFUSING_NANOS = MILLISECONDS.toNanos(10);
     /** Well short of the time after which a silent leader is replaced. */
     private static final long LONGEST_SLICE_NANOS = MILLISECONDS.toNanos(20);
@@ -122,7 +124,8 @@ final class Admission {
     void advance(long elapsedNanos) {
         nowNanos += elapsedNanos;
         if (nowNanos - servedNanos < STALL_NANOS) servingNanos += elapsedNanos;
-        long share = elapsedNanos / (lane.grows || late ? REFUSING_SHARE : 4 * REFUSING_SHARE);
+        long share = elapsedNanos
+                / (late ? LATE_REFUSING_SHARE : lane.grows ? WRITES_REFUSING_SHARE : OTHERS_REFUSING_SHARE);
         refusingNanos = Math.clamp(refusingNanos + share, -MOST_REFUSING_NANOS, MOST_REFUSING_NANOS);
         if (finishedLately >= 1) finishedLately *= Math.exp(-elapsedNanos / HORIZON_NANOS);
     }

@@ -170,13 +170,17 @@ class AdmissionTest {
     }
 
     @Test
-    void spendsAQuarterOfItsTimeOnRefusalsHoweverIdleItIs() {
+    void spendsASixthOfItsTimeOnRefusalsHoweverIdleItIsAndAQuarterOnceTheyAreLate() {
         long refusalNanos = 25_000;
         admission = new Admission(Lane.WRITES, ROOM, ROOM, () -> refused * refusalNanos);
-        run(1400, 5, () -> offer("a", 10 * PEAK));
         run(1000, 5, () -> offer("a", 10 * PEAK));
-        assertThat(refused * refusalNanos).isBetween(MILLISECONDS.toNanos(245), MILLISECONDS.toNanos(255));
+        run(1000, 5, () -> offer("a", 10 * PEAK));
+        assertThat(refused * refusalNanos).isBetween(MILLISECONDS.toNanos(162), MILLISECONDS.toNanos(172));
         assertThat(finished).hasSize(1000 * PEAK);
+        run(200, 5, () -> offer("a", 10 * PEAK));
+        run(400, 5, () -> offer("a", 10 * PEAK));
+        assertThat(refused * refusalNanos).isBetween(MILLISECONDS.toNanos(98), MILLISECONDS.toNanos(102));
+        assertThat(finished).hasSize(400 * PEAK);
     }
 
     /** Refusing all of it one by one would take over six seconds, and leave no time to serve. */
