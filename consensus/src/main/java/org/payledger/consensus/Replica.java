@@ -45,6 +45,11 @@ public interface Replica<A> {
     /** On a leader's loop: the least time in which a majority has answered, or 0 if that is not known. */
     long roundTripNanos();
 
+    /** See {@link org.payledger.net.Network#scarcePacketNanos}. */
+    default long scarcePacketNanos() {
+        return 0;
+    }
+
     /** On a leader's loop: its followers, with those first that get its entries soonest. Empty on any other replica. */
     List<Integer> promptFollowers();
 

@@ -23,6 +23,7 @@ final class Endpoint {
     private static final long WARNING_MILLIS = 1_000;
     private static final long WARNING_GAP_NANOS = MILLISECONDS.toNanos(WARNING_MILLIS);
     private static final int UNPACED_PEERS = 4;
+    private static final long SCARCE_NANOS = MILLISECONDS.toNanos(50);
 
     private final Mesh mesh;
     private final int index;
@@ -31,13 +32,13 @@ final class Endpoint {
     private final Set<Link> watched = new LinkedHashSet<>();
     private final PendingCalls calls;
     private final Pacer pacer;
-    private final Turnstile turnstile;
     private final Headroom headroom;
     private final boolean packetsAreDear;
     private int peers;
     final SendBudget budget;
     private long nextWarningNanos;
     private boolean ticking;
+    private volatile long scarceUntilNanos;
 
     Endpoint(Mesh mesh, int index, int loops, Loop loop, long firstId, Duration perPacket) {
         budget = new SendBudget(Runtime.getRuntime().maxMemory(), loops);
@@ -46,10 +47,10 @@ final class Endpoint {
         this.loop = loop;
         calls = new PendingCalls(this, index, firstId);
         pacer = new Pacer(loop, perPacket);
-        turnstile = new Turnstile(loop, perPacket);
         headroom = new Headroom(loop, perPacket);
         packetsAreDear = perPacket.isPositive();
         nextWarningNanos = loop.nanoTime();
+        scarceUntilNanos = loop.nanoTime();
     }
 
     Loop loop() {
@@ -63,6 +64,11 @@ final class Endpoint {
     /** With only a few peers, the loop's turns are far enough apart to bound its packets. */
     boolean needsPacing() {
         return peers > UNPACED_PEERS && packetsAreDear;
+    }
+
+    /** Whether it has lately taken a paced call while it had no {@linkplain Headroom room}. Any thread may ask. */
+    boolean isShortOfPackets() {
+        return loop.nanoTime() - scarceUntilNanos < 0;
     }
 
     int self() {
@@ -135,12 +141,10 @@ final class Endpoint {
         } else if (!message.routed()) {
             mesh.services().handle(message, new Answerer(message, bulk, null));
         } else if (mesh.routedRequests().arrived(message.id())) {
-            var answerer = new Answerer(message, bulk, arrival);
             headroom.took();
             if (arrival != null && arrival.link.isPaced() && !hasRoom())
-                turnstile.admit(() -> mesh.services().handle(message, answerer));
-            else
-                mesh.services().handle(message, answerer);
+                scarceUntilNanos = loop.nanoTime() + SCARCE_NANOS;
+            mesh.services().handle(message, new Answerer(message, bulk, arrival));
         }
     }
 

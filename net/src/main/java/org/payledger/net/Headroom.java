@@ -8,7 +8,7 @@ import org.payledger.runtime.Loop;
 /**
  * Finds where packets are not scarce. A loop <b>has room</b> while it could afford a packet for each routed call that it makes,
  * passes on or takes, and then says so in its answers. A call between two loops that have room takes a <b>shortcut</b>, past the
- * {@link Grid}, the {@link Pacer} and the {@link Turnstile}. The callee has a say, since many quiet callers can flood it. Only its loop
+ * {@link Grid} and the {@link Pacer}. The callee has a say, since many quiet callers can flood it. Only its loop
  * may use it. The figures come from {@code journal/fewest-hops.md}.
  */
 final class Headroom {

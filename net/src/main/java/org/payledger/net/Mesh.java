@@ -16,6 +16,7 @@ public final class Mesh implements Network, Sockets.Acceptor {
     private final int self;
     private final Sockets sockets;
     private final Supplier<Grid> grid;
+    private final long packetNanos;
     private final List<Endpoint> endpoints;
     private final Services services = new Services();
     private final Map<Integer, Long> processes = new ConcurrentHashMap<>();
@@ -32,6 +33,7 @@ public final class Mesh implements Network, Sockets.Acceptor {
         this.self = self;
         this.sockets = sockets;
         this.grid = grid;
+        packetNanos = perPacket.toNanos();
         endpoints = IntStream.range(0, loops.all().size())
                 .mapToObj(index -> new Endpoint(this, index, loops.all().size(), loops.all().get(index), process,
                         perPacket))
@@ -110,6 +112,14 @@ public final class Mesh implements Network, Sockets.Acceptor {
         }
         Endpoint endpoint = current();
         endpoint.loop().enter(() -> endpoint.send(node, service, message));
+    }
+
+    @Override
+    public long scarcePacketNanos() {
+        for (Endpoint endpoint : endpoints) {
+            if (endpoint.isShortOfPackets()) return packetNanos;
+        }
+        return 0;
     }
 
     @Override

@@ -62,6 +62,11 @@ public interface Network {
      */
     default void relayWhile(BooleanSupplier isWarm) {}
 
+    /** While this node is too busy for as many packets as it could use, the time that it allows for each. Otherwise zero. */
+    default long scarcePacketNanos() {
+        return 0;
+    }
+
     /** Sets the receiver of a service's one-way messages. Until then they are dropped. */
     void receive(Service service, Receiver receiver);
 

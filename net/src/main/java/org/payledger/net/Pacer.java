@@ -13,7 +13,8 @@ import org.payledger.runtime.Loop;
  *
  * <p>
  * The two ends of a link take turns. So a packet carries TCP's acknowledgement of the last, and idle neighbours
- * cannot flood a busy node. Only its loop may use it. The figures come from {@code journal/small-machines.md}.
+ * cannot flood a busy node. Only its loop may use it. The figures come from {@code journal/small-machines.md} and
+ * {@code journal/calm-tail.md}.
  */
 final class Pacer {
     /** How many writes a loop may save up, so that a request after a quiet spell is not held at any of its steps. */
@@ -22,8 +23,13 @@ final class Pacer {
     private static final int BURST_WRITES = 4;
     /** A write out of turn costs this many, since it draws an acknowledgement and spends the peer's time unasked. */
     private static final int OUT_OF_TURN_WRITES = 4;
-    /** The peer may have nothing to say, so its turn lapses after the time of this many writes. */
-    private static final int LAPSE_WRITES = 10;
+    /** A link makes no second write out of turn within the time of this many. */
+    private static final int OUT_OF_TURN_GAP_WRITES = 10;
+    /**
+     * The peer may have nothing to say, so its turn lapses after the time of this many writes. A busy leader nearly always answers
+     * sooner, so its caller writes just as the answer comes.
+     */
+    private static final int LAPSE_WRITES = 20;
     /** A link's wait is weighed by the size of its packets, within these bounds, so that none starves. */
     private static final long LIGHTEST_BYTES = 512;
     private static final long HEAVIEST_BYTES = 4096;
@@ -109,7 +115,7 @@ final class Pacer {
 
     private boolean affordsOutOfTurn(Link link, long nowNanos) {
         return nowNanos - paidUntilNanos >= OUT_OF_TURN_WRITES * writeNanos
-                && nowNanos - link.wroteOutOfTurnNanos() >= LAPSE_WRITES * writeNanos;
+                && nowNanos - link.wroteOutOfTurnNanos() >= OUT_OF_TURN_GAP_WRITES * writeNanos;
     }
 
     private long untilTurn(Link link, long nowNanos) {

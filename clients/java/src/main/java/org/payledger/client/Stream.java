@@ -19,7 +19,7 @@ import tools.jackson.databind.node.MissingNode;
 /**
  * One connection that carries many calls, a line each, and takes their answers in any order.
  *
- * <p>A packet costs a small node as much as twenty calls do. So packets keep a fifth of the recent latency apart, on
+ * <p>A packet costs a small node as much as twenty calls do. So packets keep an eighth of the recent latency apart, on
  * average, and the busier a node is, the fewer it gets. A call that need not wait is written by its caller, and the
  * others by the stream's own thread.
  *
@@ -31,7 +31,7 @@ import tools.jackson.databind.node.MissingNode;
 final class Stream {
     private static final long SHORTEST_GAP_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
     private static final long LONGEST_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
-    private static final int GAPS_IN_LATENCY = 5;
+    private static final int GAPS_IN_LATENCY = 8;
     /** The gaps that a quiet stream may save up, so that calls which only happen to come together do not wait. */
     private static final int GAPS_SAVED = 3;
     /** Any socket has room for this much, so a caller that writes it is never held up by a node that does not read. */

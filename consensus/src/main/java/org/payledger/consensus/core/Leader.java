@@ -37,6 +37,8 @@ public final class Leader implements Role {
     private final long firstIndex;
     private final long electedAt;
     private long commit;
+    /** The entry that the latest read must see. */
+    private long roundIndex;
     private long bytesAtTick;
     private long roundTripNanos;
     private boolean ticked;
@@ -91,6 +93,7 @@ public final class Leader implements Role {
 
     /** Returns the round that a read which arrives now has to wait for. */
     public long requestRound() {
+        roundIndex = readIndex();
         return rounds.request();
     }
 
@@ -328,7 +331,8 @@ public final class Leader implements Role {
                 continue;
             boolean owed = rounds.isOwedTo(follower);
             // The others answer when they have synced, which is soon enough to stand in for the one that is waited for.
-            if (follower.sendEntries(round, owed && follower.hastened)) {
+            // So does that one, if the read waits for these entries anyway.
+            if (follower.sendEntries(round, owed && follower.hastened && follower.hasBeenSent(roundIndex))) {
                 sent = true;
             } else if (heartbeat || owed || follower.sentRound == 0) {
                 follower.sendHeartbeat(round, prompt);

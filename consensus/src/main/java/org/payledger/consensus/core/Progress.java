@@ -106,6 +106,10 @@ final class Progress {
         return lacksOldEntries() && (next < log.oldest() + (isAtOffer() ? 0 : 1) || old.isStuck());
     }
 
+    boolean hasBeenSent(long index) {
+        return index < next;
+    }
+
     long unsentBytes() {
         if (lacksOldEntries()) return needsCheckpoint() ? 0 : Long.MAX_VALUE;
         return log.bytesBetween(next - 1, log.last().index());

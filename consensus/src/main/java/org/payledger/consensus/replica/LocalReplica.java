@@ -160,6 +160,11 @@ final class LocalReplica<A> implements Replica<A> {
     }
 
     @Override
+    public long scarcePacketNanos() {
+        return site.network().scarcePacketNanos();
+    }
+
+    @Override
     public List<Integer> promptFollowers() {
         Leader leader = run == null ? null : run.raft.leadership();
         return leader == null ? List.of() : leader.promptFollowers();

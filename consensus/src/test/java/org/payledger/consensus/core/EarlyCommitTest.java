@@ -34,6 +34,21 @@ class EarlyCommitTest {
     }
 
     @Test
+    void aFollowerAnswersBeforeItsFsyncOnlyForAReadThatNeedsNoNewEntry() {
+        for (boolean readFollows : List.of(false, true)) {
+            group.act(A, leader -> {
+                if (!readFollows) leader.requestRound();
+                leader.propose(new byte[1]);
+                if (readFollows) leader.requestRound();
+                leader.hasten(B);
+            });
+            tell(B);
+            assertThat(group.take(letter -> letter.from() == B)).hasSize(readFollows ? 0 : 1);
+            group.talk(A, B, C);
+        }
+    }
+
+    @Test
     void oneOfFiveWaitsForItsLeader() {
         group = ledBy(5, 0, 1, 2, 3, 4);
         assertThat(commitsBeforeItsLeader(B)).isFalse();

@@ -103,6 +103,7 @@ final class HostParts {
     }
 
     Cadence newCadence() {
-        return new Cadence(loop::nanoTime, replica::roundTripNanos, (task, delay) -> loop.schedule(delay, task));
+        return new Cadence(loop::nanoTime, replica::roundTripNanos, replica::scarcePacketNanos,
+                (task, delay) -> loop.schedule(delay, task));
     }
 }

@@ -134,7 +134,7 @@ final class OvertakenReadTest {
                 new Class<?>[]{Replica.class}, (_, method, given) -> switch (method.getName()) {
                     case "status" -> new ReplicaStatus(phase, 0, List.of(0, 1), logged, 0, null);
                     case "lastIndex" -> logged;
-                    case "roundTripNanos" -> 0L;
+                    case "roundTripNanos", "scarcePacketNanos" -> 0L;
                     case "origin" -> Origin.own(node);
                     case "promptFollowers" -> List.of(1);
                     case "append" -> append((byte[]) given[0], (List<Caller>) given[1]);

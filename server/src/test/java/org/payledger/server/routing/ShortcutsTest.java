@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.payledger.net.Lane;
 import org.payledger.net.Message;
 import org.payledger.net.Service;
+import org.payledger.runtime.Loop;
 import org.payledger.simulator.SimulatedProcess;
 import org.payledger.simulator.Simulation;
 
@@ -22,6 +23,7 @@ import org.payledger.simulator.Simulation;
 final class ShortcutsTest {
     private static final List<Integer> LEADERS = IntStream.range(0, 8).mapToObj(shard -> 3 * shard).toList();
     private static final List<Integer> FOLLOWERS = LEADERS.stream().map(node -> node + 2).toList();
+    private static final int GATEWAY = 22;
     private static final int CALLER = 23;
 
     private final Simulation simulation = new Simulation(1);
@@ -75,6 +77,25 @@ final class ShortcutsTest {
         long before = simulation.network().writesOf(CALLER);
         repeat(load, 250, 4);
         assertThat(simulation.network().writesOf(CALLER) - before).isLessThanOrEqualTo(260);
+    }
+
+    @Test
+    void aBusyGatewayMostlyWaitsForEachLeadersAnswerBeforeItWritesAgain() {
+        start(24, true);
+        for (int leader : LEADERS) {
+            Loop loop = processes.get(leader).loops().first();
+            // The calls of one log entry are answered together.
+            processes.get(leader).network().serve(Service.SHARD, (_, request, responder) -> loop
+                    .scheduleRound(ofMillis(15).toNanos(), () -> responder.reply(request)));
+        }
+        Runnable load = () -> LEADERS.forEach(node -> call(GATEWAY, node));
+        repeat(load, 200, 1);
+        long before = simulation.network().writesOf(GATEWAY);
+        repeat(load, 1_000, 1);
+        assertThat(simulation.network().writesOf(GATEWAY) - before).isLessThanOrEqualTo(700);
+        assertThat(processes.getFirst().network().scarcePacketNanos()).isPositive();
+        runFor(200);
+        assertThat(processes.getFirst().network().scarcePacketNanos()).isZero();
     }
 
     @Test

@@ -109,11 +109,11 @@ public final class Proposals {
         if (finishing.isEmpty() && starting.isEmpty()) return false;
         if (!unconfirmedNanos.isEmpty() && nanos.getAsLong() - unconfirmedNanos.getFirst() > UNCONFIRMED_NANOS)
             return false;
-        return inFlight < mostToNearFollowers() || (inFlight < MAX_IN_LONG_FLIGHT && cadence.isDue(this::deferIfDue));
+        if (waitingBytes() >= ENTRY_BYTES && inFlight < MAX_IN_FLIGHT) return true;
+        return inFlight < MAX_IN_LONG_FLIGHT && cadence.isDue(inFlight < mostToNearFollowers(), this::deferIfDue);
     }
 
     private int mostToNearFollowers() {
-        if (waitingBytes() >= ENTRY_BYTES) return MAX_IN_FLIGHT;
         return overlaps && waitingBytes() >= OVERLAP_BYTES ? 2 : 1;
     }
 
@@ -122,9 +122,14 @@ public final class Proposals {
         deferred = true;
         endOfTurn.execute(() -> {
             deferred = false;
-            if (isDue()) proposeEntry();
-            deferIfDue();
+            proposeIfDue();
         });
+    }
+
+    /** Call it only at the end of a turn. */
+    public void proposeIfDue() {
+        if (isDue()) proposeEntry();
+        deferIfDue();
     }
 
     private void proposeEntry() {

@@ -24,14 +24,32 @@ class ProposalsTest {
     private boolean leading = true;
     private long nanos;
     private long roundTripNanos;
+    private long scarcePacketNanos;
     private final ArrayDeque<Runnable> timers = new ArrayDeque<>();
     private Proposals proposals = newProposals(false);
 
     private Proposals newProposals(boolean overlaps) {
         return new Proposals(
                 (frames, _) -> leading && entries.add(frames.stream().map(frame -> (int) frame.id()).toList()),
-                () -> nanos, new Cadence(() -> nanos, () -> roundTripNanos, (task, _) -> timers.add(task)),
+                () -> nanos,
+                new Cadence(() -> nanos, () -> roundTripNanos, () -> scarcePacketNanos, (task, _) -> timers.add(task)),
                 deferred::add, overlaps);
+    }
+
+    @Test
+    void wherePacketsAreScarceOnlyAFullEntryFollowsTheLastAtOnce() {
+        offer(1, 10, START);
+        settle();
+        scarcePacketNanos = 500_000;
+        offer(2, 10, START);
+        offer(3, 10, START);
+        assertThat(entries).containsExactly(List.of(1));
+        nanos += Cadence.PACKETS_APART * scarcePacketNanos;
+        timers.remove().run();
+        deferred.remove().run();
+        settle();
+        offer(4, Proposals.ENTRY_BYTES, START);
+        assertThat(entries).containsExactly(List.of(1), List.of(2, 3), List.of(4));
     }
 
     @Test
