@@ -337,14 +337,19 @@ public final class Gossip {
     }
 
     /**
-     * Whether this node's machine stalls far more than most of its neighbours', which can then take its callers. Any start
+     * Whether this node's machine stalls far more than most of its {@link #peers}', which can then take its callers. Any start
      * looks like that, so a node is judged only once it has worked for a while.
      */
     public boolean isTooSlowForCallers() {
-        if (!warmth.isSeasoned()) return false;
-        List<Integer> others = neighbours;
+        if (!(neighbours.isEmpty() ? sinceStart : warmth).isSeasoned()) return false;
+        List<Integer> others = peers();
         return 2 * others.stream().filter(other -> !hidesStalls(other)).map(this::hindranceOf)
                 .filter(other -> other != null && hindrance.get().stallsFarMoreThan(other)).count() > others.size();
+    }
+
+    /** Its neighbours, or if it holds no replica, the nodes that it pings in turn. */
+    private List<Integer> peers() {
+        return witnesses.stream().filter(node -> node != network.self()).toList();
     }
 
     /** A cold node's compilers get more time than its loop is denied, so it looks well on any machine. */
@@ -420,9 +425,10 @@ public final class Gossip {
 
     /** They may share this node's machine, so what they said before counts for nothing. */
     private void askWhoElseStalls() {
-        for (int node : neighbours) {
+        for (int node : peers()) {
             contact(node).hindrance = null;
-            pingAnew(node);
+            contact(node).askAgain = true;
+            ping(node);
         }
     }
 

@@ -29,7 +29,11 @@ record Hindrance(int stalledPercent, int writeMillis, @Since(value = 7, ignorabl
     }
 
     boolean harms() {
-        return stallsHarm() || writeMillis >= HARMFUL_MILLIS;
+        return stallsHarm() || writesHarm();
+    }
+
+    boolean writesHarm() {
+        return writeMillis >= HARMFUL_MILLIS;
     }
 
     boolean isFarWorseThan(Hindrance other) {

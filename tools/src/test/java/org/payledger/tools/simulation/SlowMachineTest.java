@@ -264,6 +264,29 @@ final class SlowMachineTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNodeWithNoReplicaLosesItsCallersIfItKeepsStallingAlone(boolean allStall) {
+        try (var script = new Script(1, Plan.calm(6, 3, 1))) {
+            Cluster cluster = script.cluster;
+            script.runFor(40);
+            int gateway = cluster.ids().stream().filter(id -> cluster.map().shardsOn(id).isEmpty()).findFirst()
+                    .orElseThrow();
+            List<SimulatedProcess> stalling = (allStall ? cluster.ids() : List.of(gateway)).stream()
+                    .map(id -> requireNonNull(cluster.machine(id).process())).toList();
+            for (int round = 0; round < 50; round++) {
+                stalling.forEach(SimulatedProcess::pause);
+                cluster.scheduler.runFor(Duration.ofMillis(90));
+                stalling.forEach(SimulatedProcess::resume);
+                cluster.scheduler.runFor(Duration.ofMillis(10));
+                if (allStall) assertThat(tooSlowForCallers(cluster)).isEmpty();
+            }
+            assertThat(tooSlowForCallers(cluster)).isEqualTo(allStall ? List.of() : List.of(gateway));
+            script.runFor(30);
+            assertThat(tooSlowForCallers(cluster)).isEmpty();
+        }
+    }
+
     @Test
     void twoSlowMachinesOfThreeDoNotSendAllCallersToTheThird() {
         try (var script = new Script(1)) {
