@@ -134,7 +134,7 @@ class StripeLeadsTest extends StripeScript {
             rig.push();
             String auth = "auth-" + account;
             String hold = "";
-            for (String step : order.split(" ")) {
+            for (String step : order.split(" ", -1)) {
                 switch (step) {
                     case "n" -> notifyKey(auth, sale);
                     case "l" -> sale.relabel(Map.of("payledger_key", "capture-" + account));
