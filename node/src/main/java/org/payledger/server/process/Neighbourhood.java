@@ -29,7 +29,7 @@ record Neighbourhood(int size, List<NodeReport> serving) {
         List<Integer> gateways = map.gateways().stream().flatMap(List::stream).filter(other -> other != node)
                 .sorted(Comparator
                         .comparing((Integer other) -> map.member(other).zone().equals(map.member(node).zone()))
-                        .thenComparing(other -> Math.floorMod(other - node, map.members().size())))
+                        .thenComparingInt(other -> Math.floorMod(other - node, map.members().size())))
                 .limit(MOST_GATEWAYS).toList();
         return Stream.concat(map.neighboursOf(node).stream(), gateways.stream()).distinct().toList();
     }
