@@ -37,7 +37,9 @@ final class UnrecordedArchiveTest {
             archive.bucket.failing.clear();
             script.terms = ArchiveTerms.WITHOUT;
             script.requestForceWithMap(2, 0, 1);
-            cluster.demand("one forced quorum", () -> unforced(cluster).size() == 1);
+            // The second may follow within milliseconds, so this looks after every event.
+            assertThat(cluster.scheduler.runUntil(() -> unforced(cluster).size() == 1, Duration.ofMinutes(2)))
+                    .as("one forced quorum").isTrue();
             script.kill(2);
             int other = unforced(cluster).getFirst();
             assertThat(archive.store.namesWith("/claims/shard-" + other)).isNotEmpty();
