@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Exact;
 import org.payledger.ledger.gateway.calls.Calls;
 import org.payledger.ledger.gateway.calls.Futures;
+import org.payledger.ledger.gateway.calls.Patience;
 import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.model.PayoutTerms;
 import org.payledger.ledger.model.SlotMap;
@@ -143,7 +144,7 @@ public final class Payables {
         return readHome(id)
                 .thenCompose(reply -> reply instanceof Reply.HomeAndSales home
                         ? visit(home.view(), home.window(),
-                                link -> calls.read(link.shard(), new Query.PartAndSales(id, home.window())))
+                                link -> Patience.read(calls, link.shard(), new Query.PartAndSales(id, home.window())))
                                 .thenApply(parts -> Optional.of(new Reading(home, parts)))
                         : completedFuture(Optional.empty()));
     }

@@ -16,6 +16,7 @@ import org.payledger.ledger.gateway.calls.Cursors;
 import org.payledger.ledger.gateway.calls.EveryShard;
 import org.payledger.ledger.gateway.calls.Merge;
 import org.payledger.ledger.gateway.calls.Page;
+import org.payledger.ledger.gateway.calls.Patience;
 import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Recorded;
@@ -172,8 +173,8 @@ public final class Searches {
 
     private CompletableFuture<Merge.Slice<Recorded>> rows(int shard, Cursor from, int count) {
         long position = shard == from.shard ? from.position : shard < from.shard ? Long.MAX_VALUE : 0;
-        return calls
-                .read(shard,
+        return Patience
+                .read(calls, shard,
                         new Query.Indexed(from.by, from.text, from.time, position, from.asOf, count,
                                 Boolean.TRUE.equals(from.paymentsOnly) ? true : null))
                 .thenApply(reply -> {
