@@ -94,7 +94,8 @@ final class TableLoad {
             abandon();
             return null;
         }
-        detach();
+        tree.load = null;
+        count(0);
         // The table inherits any difference between those rows and their sum.
         table.expectUnchanged(active.sum());
         Cursor rows = active.entries.inPlace(active.entries.lastAddress(), UndoLog.LATEST, true);
@@ -107,13 +108,18 @@ final class TableLoad {
 
     /** No pass may be under way. */
     void abandon() {
-        detach();
-        table.release();
+        tree.load = null;
+        free();
     }
 
-    private void detach() {
-        tree.load = null;
-        storage.addResidentBytes(-countedBytes);
+    private void free() {
+        count(0);
+        if (!table.unused()) table.release();
+    }
+
+    private void count(long bytes) {
+        storage.addResidentBytes(bytes - countedBytes);
+        countedBytes = bytes;
     }
 
     /** Reads some runs, which are listed newest first. */
@@ -141,8 +147,7 @@ final class TableLoad {
                 return Workers.DONE;
             }
             // Other stores may be loading too.
-            storage.addResidentBytes(table.bytes() - countedBytes);
-            countedBytes = table.bytes();
+            count(table.bytes());
             storage.indexes.choose();
             hasFailed = storage.spareResidentBytes() < 0 || table.entries.crowded();
             return 0;
@@ -167,6 +172,8 @@ final class TableLoad {
         @Override
         public void end(@Nullable RuntimeException failure) {
             if (failure != null) hasFailed = true;
+            // Other stores would give up their tables for one that will never be used.
+            if (hasFailed) free();
             runs.forEach(Run::release);
             passes.decrementAndGet();
         }

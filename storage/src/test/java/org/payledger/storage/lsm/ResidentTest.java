@@ -185,6 +185,18 @@ class ResidentTest {
         assertThat(node.storage.spareResidentBytes()).isEqualTo(spare);
     }
 
+    @Test
+    void aLoadThatRunsOutOfMemoryGivesItBackAtOnceAndLeavesTheTableOnDisk() {
+        SimulatedStore node = new SimulatedStore(1, 16 * BUFFER_BYTES);
+        LsmStore store = reopenedWithLargeTable(node);
+        node.storage.addResidentBytes(node.storage.spareResidentBytes() - BUFFER_BYTES);
+        node.runUntil(() -> !store.isLoading());
+        assertThat(node.storage.spareResidentBytes()).isPositive();
+        store.advance(1_000_000, 0, Long.MAX_VALUE);
+        assertThat(isInMemory(store, LARGE_ROWS)).isFalse();
+        assertHolds(store, LARGE_ROWS, 1);
+    }
+
     private static LsmStore reopenedWithLargeTable(SimulatedStore node) {
         try (LsmStore store = node.open("store")) {
             for (int row = 0; row < LARGE_ROWS; row++)
