@@ -16,7 +16,7 @@ import org.payledger.runtime.Loop;
  * Keeps the writes for a shard in {@link Trouble} from taking the room that other shards' writes need. <b>A request is refused before its
  * first step or not at all.</b> It takes <b>places</b> in the bulkhead of each shard that it needs, and holds them until it ends.
  *
- * <p>Places are limited only while the shard is in trouble. Its bulkhead then has a line as long, in which the oldest request goes first and
+ * <p>Places are limited only while the shard is in trouble. A slow shard's bulkhead also has a line as long, in which the oldest request goes first and
  * the youngest is refused. A retry has the age of its first attempt, so none starves. It belongs to one loop.
  */
 final class Bulkheads {
@@ -145,7 +145,7 @@ final class Bulkheads {
                 case FULL -> 0;
                 case SILENT -> LEAST_PLACES;
             };
-            linePlaces = trouble == null ? Integer.MAX_VALUE : trouble == Trouble.SILENT ? 0 : share;
+            linePlaces = trouble == null ? Integer.MAX_VALUE : trouble == Trouble.SLOW ? share : 0;
             if (line.isEmpty()) return;
             moveSoon();
             if (trouble == null) return;
