@@ -46,3 +46,16 @@ no quiet machine has confirmed them. The first four columns alternated. The last
 
 So the median rises 1.5 to 2.9 times, where it rose 28 to 39 times. The flood keeps a third to a half of its rate, and some of its batches then wait 2 s and get 429. With `max_in_flight` at 256, one run gave 10.5 ms beside a flood of
 73,000. A small loss for a lone key cannot be ruled out from these runs. The window and the skipping of the room were not measured apart.
+
+## Floods of single calls: still a trade
+
+A flood through the Java client waits in the same queues as one of batches. We tried fixed rooms for writes, to see what a shorter queue would cost. `FLOOD='--client --in-flight 48000' hardship.sh other-key` ran once for each row,
+on a machine that was busy with other work, so these are leads.
+
+| Room of each loop | The polite key's median, quiet and beside the flood | The flood, a second |
+|---|---|---|
+| 300 ms of work, as now | 4.5 and 54 ms | 135,000 |
+| 2 MB | 3.6 and 26 ms | 102,000 |
+| 0.5 MB | 3.5 and 17 ms | 71,000 |
+
+The median follows the size of the entries, and so does the capacity. Even half of the capacity does not buy the goal of four times. A backlog after an outage looks the same to a node, and needs all of it, so nothing was changed.

@@ -72,7 +72,7 @@ The loads ended 25, 40 and 15 s after the three faults, so a longer time to clea
 
 ## One slow shard
 
-**This was built in 14cc620f and 8b4e8d9f, and removed in 043de624.** The end of this section says why.
+**This was built in 14cc620f and 8b4e8d9f, and removed in 043de624.** The end of this section says why. [The nodes now keep that order](bulkheads.md).
 
 On 24 machines, a lagging shard's old calls starved [while newer ones were served](#what-stands-in-the-way). A node gives such a shard only a small share of its room, and refuses the rest at once.
 A refused call came back about once a second, and competed by chance with every new call. No stream's window saw it, since the other shards kept the stream quick.

@@ -39,3 +39,8 @@ Both fell behind for good, since the node had only a part of its core. So this s
 - We first blamed the lane's room, which grows only while requests take under 300 ms. Its least size over an event's latency gave just the rate that we saw, and one pair of runs agreed. Three more pairs showed **no gain by itself**.
   It stays because that bound is real, but the longer slice was not tried without it.
 - The generator sent a refused event again within 100 ms, against `Retry-After`, which made a dozen refusals for each success. It now waits 1 to 2 s, in every row above. That alone did not end the long waits.
+
+## The growing slice again
+
+The slice now grows after all: to half of the time since the lane's last slice, from 4 to 20 ms. That also counts the turns in which the lane had to yield.
+A warm node refused no event at 1,000 a second beside a flat-out client, with or without it. So what is left of the bug needs a cold node, whose core the compilers share.
