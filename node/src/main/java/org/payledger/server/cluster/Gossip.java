@@ -55,6 +55,7 @@ public final class Gossip {
         /** Whether the answer that is on its way may be too early. */
         private volatile boolean askAgain;
         private volatile boolean warm;
+        private volatile boolean starting;
         private volatile long slowness = Slowness.UNKNOWN;
         private volatile Slowness.@Nullable Lately slownessLately;
         /** Null if its release does not say. */
@@ -131,10 +132,10 @@ public final class Gossip {
         this.census = census;
         Supplier<byte[]> pong = () -> Codec.of(Pong.class)
                 .encode(new Pong(clock.ownMicros(), maps.current().version(), maps.statedVersion(),
-                        fitToLead.get(), warmth.isWarm() && hasStarted.getAsBoolean(), slowness.nanos(),
+                        fitToLead.get(), warmth.isWarm(), slowness.nanos(),
                         sightings.own(), clock.jumpMicros(), hindrance.get(), clock.tieBreak.memoryOf(network.self()),
                         loop.nanoTime() / 1000 - clock.slew.micros(),
-                        copies.get(), slowness.lately(), clock.synchronisedMicros()));
+                        copies.get(), slowness.lately(), clock.synchronisedMicros(), !hasStarted.getAsBoolean()));
         network.serve(Service.CLUSTER, (from, request, responder) -> {
             switch (Codec.of(Question.class).decode(request)) {
                 case Question.Ping(long version) -> {
@@ -299,7 +300,8 @@ public final class Gossip {
 
     /** Whether a neighbour has just started, and would serve more slowly than this node. */
     boolean isColder(int node) {
-        return warmth.isSeasoned() && !contact(node).warm;
+        Contact other = contact(node);
+        return other.starting ? hasStarted.getAsBoolean() : warmth.isSeasoned() && !other.warm;
     }
 
     /** Whether one node's machine holds it up far more than another's does. Each is this node or a neighbour. */
@@ -476,6 +478,7 @@ public final class Gossip {
         contact.fitToLead = pong.fitToLead();
         contact.copies = Objects.requireNonNullElse(pong.copies(), List.of());
         contact.warm = pong.warm();
+        contact.starting = Boolean.TRUE.equals(pong.starting());
         contact.slowness = pong.slowness();
         contact.slownessLately = pong.slownessLately();
         contact.hindrance = pong.hindrance();

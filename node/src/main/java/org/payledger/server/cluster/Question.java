@@ -38,6 +38,7 @@ sealed interface Question {
      * @param monotonicMicros less its {@link Slew}. See {@link MedianPace}
      * @param copies the shards whose replicas on the node are copies that have yet to be compared
      * @param synchronisedMicros see {@link MedianClock#synchronisedMicros}
+     * @param starting whether it has yet to listen, or to load its accounts
      */
     record Pong(long clockMicros, long mapVersion, int clusterVersion, List<Integer> fitToLead, boolean warm,
             long slowness, @Since(value = 5, ignorable = true) @Nullable List<Sighting> sightings,
@@ -47,7 +48,8 @@ sealed interface Question {
             @Since(value = 7, ignorable = true) @Nullable Long monotonicMicros,
             @Since(value = 8, ignorable = true) @Nullable List<Integer> copies,
             @Since(value = 8, ignorable = true) Slowness.@Nullable Lately slownessLately,
-            @Since(value = 9, ignorable = true) @Nullable Long synchronisedMicros) {}
+            @Since(value = 9, ignorable = true) @Nullable Long synchronisedMicros,
+            @Since(value = 9, ignorable = true) @Nullable Boolean starting) {}
 
     record Reports(List<NodeReport> reports) {}
 

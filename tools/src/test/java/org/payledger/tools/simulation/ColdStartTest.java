@@ -6,17 +6,20 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.net.Message;
 import org.payledger.net.Service;
 
 /** What is asked of nodes that have just started. */
 final class ColdStartTest {
-    @Test
-    void aLeaderThatReturnsGetsItsShardBackOnlyOnceItHasWarmedUp() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 40})
+    void aLeaderThatReturnsGetsItsShardBackOnlyOnceItHasStarted(int othersAgeSeconds) {
         try (var script = new Script(1)) {
             Cluster cluster = script.cluster;
-            script.runFor(40);
-            int leader = cluster.leadersOf(0).getFirst();
+            script.runFor(othersAgeSeconds);
+            int leader = cluster.map().preferredLeaderOf(0);
             script.kill(leader);
             script.runFor(2);
             script.start(leader);
