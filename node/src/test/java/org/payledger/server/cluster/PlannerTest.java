@@ -185,7 +185,7 @@ class PlannerTest {
     @CsvSource({"1,2,16384", "3,12,64", "6,7,1", "12,333,100"})
     void evensTheSlotsAndMovesNoneTwice(int from, int to, int limit) {
         SlotMap slots = SlotMap.even(from);
-        for (List<SlotMove> plan; !(plan = SlotMove.plan(slots, to)).isEmpty();) {
+        for (var plan = SlotMove.plan(slots, to); !plan.isEmpty(); plan = SlotMove.plan(slots, to)) {
             SlotMove move = plan.getFirst().limitedTo(limit);
             assertThat(slots.shardOf(move.from())).isLessThan(from);
             assertThat(move.to()).isLessThanOrEqualTo(slots.endOfRange(move.from()))
@@ -204,7 +204,7 @@ class PlannerTest {
         SlotMap slots = SlotMap.even(from);
         assertThat(SlotMove.plan(slots, to).stream().map(move -> SlotMap.even(from).shardOf(move.from())).distinct())
                 .hasSize(from);
-        for (List<SlotMove> plan; !(plan = SlotMove.plan(slots, to)).isEmpty();) {
+        for (var plan = SlotMove.plan(slots, to); !plan.isEmpty(); plan = SlotMove.plan(slots, to)) {
             SlotMove move = plan.get(random.nextInt(plan.size())).limitedTo(1 + random.nextInt(limit));
             assertThat(slots.shardOf(move.from())).isLessThan(from);
             slots = slots.assign(move.from(), move.to(), move.target());

@@ -27,7 +27,7 @@ import org.payledger.ledger.store.Table;
  */
 public final class Bundles {
     /** The row that counts all others. While it is absent, no command looks for one. */
-    public static final byte[] COUNT = {'u'};
+    private static final byte[] COUNT = {'u'};
 
     private static final byte[] PREFIX = {'v'};
     private static final int WORK_PER_STEP = 1000;
@@ -149,6 +149,10 @@ public final class Bundles {
     private void pack(Parcel.OfBundle bundle) {
         packed.put(RowKeys.concat(RowKeys.timed(LateReservations.firstCursor(), header.clock, 0),
                 rowOf(bundle.key(), bundle.part())), bundle);
+    }
+
+    public static byte[] countRow() {
+        return COUNT.clone();
     }
 
     public static byte[] rowOf(KeyHash key, int part) {

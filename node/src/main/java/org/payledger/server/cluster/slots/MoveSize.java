@@ -30,8 +30,9 @@ final class MoveSize {
 
     void note(SlotMove move, Pause pause) {
         int slots = move.to() - move.from();
-        // Another driver has done the work, so this says nothing of the slots.
-        if (pause.micros() == 0) return;
+        mostSlots = Math.min(4 * slots, MAX_SLOTS);
+        // The slots were there already, as many may be after a restore, so this says nothing of their rows.
+        if (pause.rows() == 0 && pause.micros() == 0) return;
         shortestMicros = Math.min(shortestMicros, pause.micros());
         long allowed = Math.min(ROWS_MICROS, PAUSE_MICROS - shortestMicros);
         long inTime = pause.rows() * allowed / Math.max(1, pause.micros() - shortestMicros);
@@ -39,6 +40,5 @@ final class MoveSize {
         rows = Math.min(rows * 3 / 2, Math.clamp(Math.max(inTime, rows / 2), LEAST_ROWS, MAX_ROWS));
 
         rowsPerSlot = (double) pause.rows() / slots;
-        mostSlots = Math.min(4 * slots, MAX_SLOTS);
     }
 }

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
@@ -141,8 +142,9 @@ public final class SlotSpreader {
         ClusterMap record(ClusterMap map) {
             SlotMap slots = map.slots();
             SlotMove announced = map.moving();
-            for (int source : made.keySet().stream().sorted().toList()) {
-                SlotMove move = made.get(source);
+            for (Map.Entry<Integer, SlotMove> each : new TreeMap<>(made).entrySet()) {
+                int source = each.getKey();
+                SlotMove move = each.getValue();
                 if (move.equals(announced)) announced = null;
                 boolean isNews = slots.shardOf(move.from()) == source && slots.endOfRange(move.from()) >= move.to()
                         && (announced == null || announced.to() <= move.from() || announced.from() >= move.to());

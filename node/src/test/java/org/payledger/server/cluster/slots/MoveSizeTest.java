@@ -39,6 +39,11 @@ class MoveSizeTest {
     }
 
     @Test
+    void slotsThatAreThereAlreadyAreNotedInBulk() {
+        assertThat(settle(0, 0, 0)).isEqualTo(256);
+    }
+
+    @Test
     void fullSlotsMoveOneAtATimeAndEmptyOnesInBulk() {
         assertThat(settle(10_000, 20_000, 0)).isEqualTo(1);
         assertThat(settle(0, 900_000, 0)).isEqualTo(256);
