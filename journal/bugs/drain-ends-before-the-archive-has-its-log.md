@@ -25,3 +25,4 @@ A longer silence would only have moved the limit. Now a node that is silent, or 
 the same hour. That takes a few seconds with a sound archive. It is the whole hour if the archive or a shard stays down, and a new leader of shard 0 begins the hour again.
 That was not enough: a leader asked only the former replicas that had just offered their log, and left a gap at once if none had. It now also asks every draining node, and waits its usual 30 s for one that is silent.
 `ArchiveIdentityTest.norDoNodesThatAreSilentForAWhile` shows it. An earlier test demanded the removal of a silent node during an outage, which was this bug. Two tests now demand it once the archive is back, and after the hour.
+`UnrecordedArchiveTest` replaces a dead node during an outage, only to set its scene, and now waits for that hour too. The wait is needless there, since two replicas kept the log. But no report says how far back a replica's log reaches.
