@@ -135,13 +135,12 @@ final class Streams {
                 && ticking.compareAndSet(false, true)) {
             transport.execute(this::tick);
         }
-        if (backlog.size() == 0) {
-            Stream stream = choose(errand);
-            if (stream == null && !isOutage()) return false;
-            if (stream != null && !stream.isFull()) {
-                give(errand, stream);
-                return true;
-            }
+        Stream stream = choose(errand);
+        // The backlog would send it without a stream too, and a look-up that waits for a connection is then offered again.
+        if (stream == null && !isOutage()) return false;
+        if (backlog.size() == 0 && stream != null && !stream.isFull()) {
+            give(errand, stream);
+            return true;
         }
         // Room may have come since it looked.
         if (backlog.add(errand)) sendBacklog();
