@@ -12,4 +12,4 @@ Only one read at a time tries a shard that has fallen silent (`SilentShards`). O
 
 **Test.** `CollapseTest`, `SweepQueueTest`, three tests in `SweepsTest`, `RoutingTest.aHundredReadsGoPastASilentSweeperButOnlyOneGoesPastThoseThatAreAllBehind`, and one test in each client.
 
-**Cost.** While a slow shard holds all its places, a read of an account that was last seen on most shards waits for it even if the account has no part there. [The collapse](../the-collapse.md) has the options and the measurements.
+**Cost.** Under overload such a read can get 429 after waiting for 2 s. [The collapse](../the-collapse.md) has the options and the measurements.
