@@ -16,11 +16,11 @@ These are means in ms, from the third load. A payment has two steps, unless its 
 | Stage | Before | After | The least, on a loaded machine |
 |---|---|---|---|
 | The first call waits for its link's turn | 4.3 | 5.3 | |
-| The way to the leader and back | 4 | 3.5 | 3 |
+| The way to the leader and back | 4.2 | 3.8 | 3 |
 | The leader's turnstile | 1.9 | | |
 | Waiting for the entry before | 2.3 | 2.3 | |
 | The commit, and its record: two hops and two writes of the log | 4.9 | 4.1 | 4 |
-| Applying, and the follower's word | 1.2 | 0.9 | 0.5 |
+| Applying, and the follower's word | 1.9 | 1.4 | 0.5 |
 | **From sending a frame to its answer** | **15.2** | **11.6** | **7.5** |
 
 **A hop takes 1.5 ms under load, and not 0.8,** since the tunnel at each end waits for the same core as the node. A write of the log takes 0.9 ms. So ten hops and four writes are 18.6 ms with no wait at all, and not 9.8.
@@ -49,7 +49,7 @@ The third column's sixth row waited 30 ms. The seconds of one cell spread by 6 t
 
 ## What did not help
 
-Each row is compared with the row above that it was built on, in the same load.
+Each is compared with the rule that it was added to, in the same load. The figures against 55; 121 are from the first load, while it was still warming.
 
 | Tried | Outcome |
 |---|---|
@@ -77,7 +77,7 @@ PAIRS
 ## Wrong guesses
 
 - We expected the leaders to have idle time that would take the callers, and so save a crossing. They had it only while they did not.
-- We expected a covering of the pairs of shards to halve the links. One payment in 16 or more also calls its merchant's home, and that was enough to keep every link in use. It may still pay with 32 shards, where it would replace the relays.
+- We expected a covering of the pairs of shards to halve the links. A few payments in a hundred also call their merchant's home, and that was enough to keep every link in use. It may still pay with 32 shards, where it would replace the relays.
 - We took the idle share of the loops for time that a shorter pace could use. The machines' cores were not idle.
 - One run used a plan a second time, with new disks beside the old freshness markers. The nodes rightly waited, and we lost five minutes.
 - The first pair on 60 million accounts was cut off before its final balances had been checked, so it is not counted. 0.8.0 had 47; 162 in it.
