@@ -25,4 +25,6 @@ A longer silence would only have moved the limit. Now a node that is silent, or 
 the same hour. That takes a few seconds with a sound archive. It is the whole hour if the archive or a shard stays down, and a new leader of shard 0 begins the hour again.
 That was not enough: a leader asked only the former replicas that had just offered their log, and left a gap at once if none had. It now also asks every draining node, and waits its usual 30 s for one that is silent.
 `ArchiveIdentityTest.norDoNodesThatAreSilentForAWhile` shows it. An earlier test demanded the removal of a silent node during an outage, which was this bug. Two tests now demand it once the archive is back, and after the hour.
-`UnrecordedArchiveTest` replaces a dead node during an outage, only to set its scene, and now waits for that hour too. The wait is needless there, since two replicas kept the log. But no report says how far back a replica's log reaches.
+
+**And one of that fix.** Replacing one dead node during an outage then took the hour too, although two replicas had kept the log. Six cases of `UnrecordedArchiveTest` showed it. We first let the hour pass in their set-up, which
+changed their scene, and was the wrong cure. Now each replica reports whether its log reaches back to the archive's end, and a silent node is not waited for if every shard has one that does.

@@ -5,9 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -102,14 +100,13 @@ class PacingTest {
     }
 
     @Test
-    void aBusyNodeIsGivenItsCallsTogether() {
-        Set<Long> millis = new HashSet<>();
-        nodes.getFirst().serve(Service.SHARD, (_, request, responder) -> {
-            millis.add(scheduler.nowNanos() / 1_000_000);
-            responder.reply(request);
-        });
-        flood(() -> {});
-        assertThat(millis).hasSizeBetween(200, 300);
+    void aNodeSaysThatPacketsAreScarceOnlyWhileItIsBusy() {
+        List<Long> allowed = new ArrayList<>();
+        flood(() -> allowed.add(nodes.getFirst().scarcePacketNanos()));
+        assertThat(allowed.getFirst()).isZero();
+        assertThat(allowed.subList(20, 200)).allMatch(nanos -> nanos > 0);
+        scheduler.runFor(ofMillis(100));
+        assertThat(nodes.getFirst().scarcePacketNanos()).isZero();
     }
 
     @Test

@@ -17,8 +17,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.gateway.calls.Futures;
 import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.gateway.legacy.Backfiller;
-import org.payledger.ledger.gateway.legacy.FailedCharges;
 import org.payledger.ledger.gateway.notices.Delivery;
+import org.payledger.ledger.gateway.recovery.ChargeAdapter;
 import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Fact;
@@ -250,7 +250,7 @@ final class BackfillTest extends LedgerScript {
                 SlotMap.SLOTS / 2, 3);
         Runnable goOn = world.await(copied);
         while (Objects.requireNonNull(world.await(gateway.status(0)).recordsToBackfill()) > 5000)
-            world.await(new Backfiller(gateway, 0, FailedCharges.UNKNOWN).step());
+            world.await(new Backfiller(gateway, 0, ChargeAdapter.UNKNOWN).step());
         goOn.run();
         world.await(move);
         IntStream.range(0, 4).forEach(world::restart);
@@ -333,7 +333,7 @@ final class BackfillTest extends LedgerScript {
 
     private void backfill(int shard) {
         for (boolean more = true; more;)
-            more = world.await(new Backfiller(gateway, shard, FailedCharges.UNKNOWN).step());
+            more = world.await(new Backfiller(gateway, shard, ChargeAdapter.UNKNOWN).step());
     }
 
     private static void assertWaitsForTheBackfill(ThrowingCallable request) {

@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.gateway.accounts.PrerequisiteFetcher;
 import org.payledger.ledger.gateway.calls.Futures;
+import org.payledger.ledger.gateway.recovery.ChargeAdapter;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Case;
@@ -27,7 +28,7 @@ final class EntryWorkTest {
     private final OneShard ledger = new OneShard();
 
     @Test
-    void furtherFailedChargesDoNotGoThroughTheRefundsOfTheFirst() {
+    void furtherChargeAdapterDoNotGoThroughTheRefundsOfTheFirst() {
         Recorded payment = ledger.pay("order", 30_000);
         report(payment, 2000, i -> "refund charge=c amount=1 id=r" + i);
         Story.play(ledger, payment, "fail charge=c");

@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.gateway.accounts.PrerequisiteFetcher;
 import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.gateway.janitor.Janitor;
-import org.payledger.ledger.gateway.legacy.FailedCharges;
+import org.payledger.ledger.gateway.recovery.ChargeAdapter;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Case;
@@ -160,7 +160,7 @@ final class MovedNoticesTest extends LedgerScript {
         moveShardOne();
         submit(key, payment(ann, shop, 100, 0));
         List<String> asked = new ArrayList<>();
-        FailedCharges charges = (_, charge) -> {
+        ChargeAdapter charges = (_, charge) -> {
             asked.add(charge.id());
             return asked.size() == 1
                     ? CompletableFuture.failedFuture(new Unavailable("its file's shard is down", false))

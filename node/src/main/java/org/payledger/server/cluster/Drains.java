@@ -18,8 +18,8 @@ import org.payledger.consensus.ReplicaStatus.Phase;
 /**
  * Ends the drains of a cluster with an archive, on the leader of shard 0. A node that has left its shards may alone have log that the
  * archive lacks, and its operator switches it off once it is removed. So it is removed only when it has deleted its
- * {@link Leftovers}. One that cannot say so may come back, and stays until the archive has passed the time at which it left, or for as
- * long as it would keep them. It belongs to the cluster's loop.
+ * {@link Leftovers}. One that cannot say so may come back, and stays until the archive has passed the time at which it left or present
+ * replicas have the log, or for as long as it would keep them. It belongs to the cluster's loop.
  */
 public final class Drains {
     public static final Duration PERIOD = Duration.ofMillis(250);
@@ -83,11 +83,14 @@ public final class Drains {
         }, node.loop());
     }
 
-    /** The time that the archive has reached on every shard with slots, by their leaders' word. */
+    /** The time up to which every shard with slots is in the archive, by its leader's word, or can get there from a present replica. */
     private static long archivedUntil(ClusterMap map, List<NodeReport> reports) {
         Map<Integer, Long> until = new HashMap<>();
         reports.stream().map(NodeReport::archive).filter(Objects::nonNull).flatMap(report -> report.shards().stream())
                 .forEach(coverage -> until.merge(coverage.shard(), coverage.untilMicros(), Math::max));
+        reports.forEach(report -> report.replicas().stream().filter(NodeReport.Replica::canFillTheArchive)
+                .filter(replica -> map.holdersOf(replica.shard()).contains(report.node()))
+                .forEach(replica -> until.put(replica.shard(), Long.MAX_VALUE)));
         return map.slots().ranges().stream().mapToLong(range -> until.getOrDefault(range.shard(), -1L)).min()
                 .orElseThrow();
     }

@@ -93,12 +93,14 @@ public record NodeReport(int node, String version, ClusterVersions supports, boo
      * @param voters as of the last entry that it has applied
      * @param deactivated those that count for no majority. One that is out of reach does not know it, so go by the leader's
      * @param unheard those that did not answer this node's last ping
+     * @param hasWantedLog whether its log reaches back to where the archive's is known to end
      */
     public record Replica(int shard, Phase phase, long appliedIndex, long diskBytes, @Nullable String problem,
             @Since(value = 5, ignorable = true) @Nullable List<Integer> voters,
             @Since(value = 5, ignorable = true) @Nullable Integer forcedQuorums,
             @Since(value = 6, ignorable = true) @Nullable List<Integer> deactivated,
-            @Since(value = 6, ignorable = true) @Nullable List<Integer> unheard) {
+            @Since(value = 6, ignorable = true) @Nullable List<Integer> unheard,
+            @Since(value = 9, ignorable = true) @Nullable Boolean hasWantedLog) {
         /** How the problem begins of a replica that has the votes to be elected, but cannot read the archive. */
         public static final String WAITS_FOR_ARCHIVE = "it waits for the archive";
 
@@ -108,7 +110,7 @@ public record NodeReport(int node, String version, ClusterVersions supports, boo
         public Replica asUncomparedCopy() {
             if (!isCaughtUp()) return this;
             return new Replica(shard, leads() ? phase : Phase.CATCHING_UP, appliedIndex, diskBytes,
-                    requireNonNullElse(problem, UNCOMPARED), voters, forcedQuorums, deactivated, unheard);
+                    requireNonNullElse(problem, UNCOMPARED), voters, forcedQuorums, deactivated, unheard, hasWantedLog);
         }
 
         public boolean awaitsComparison() {
@@ -117,6 +119,11 @@ public record NodeReport(int node, String version, ClusterVersions supports, boo
 
         public boolean waitsForArchive() {
             return problem != null && problem.contains(WAITS_FOR_ARCHIVE);
+        }
+
+        /** Whether the archive can get all that it lacks from this replica. */
+        boolean canFillTheArchive() {
+            return isCaughtUp() && Boolean.TRUE.equals(hasWantedLog);
         }
 
         public boolean hears(int voter) {

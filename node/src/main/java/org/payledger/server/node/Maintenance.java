@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.janitor.Janitor;
-import org.payledger.ledger.gateway.legacy.FailedCharges;
+import org.payledger.ledger.gateway.recovery.ChargeAdapter;
 import org.payledger.runtime.Loop;
 import org.payledger.server.cluster.Chore;
 import org.payledger.server.cluster.Maps;
@@ -28,7 +28,7 @@ final class Maintenance implements AutoCloseable {
     private final Gateway gateway;
     private final MedianClock clock;
     private final Maps maps;
-    private final FailedCharges charges;
+    private final ChargeAdapter charges;
     private final Map<Integer, Janitor> janitors = new HashMap<>();
     /** How often each shard had been forced when its janitor last ran. */
     private final Map<Integer, Integer> forcedWhenSwept = new HashMap<>();
@@ -37,7 +37,7 @@ final class Maintenance implements AutoCloseable {
     private final Chore checkpointing;
     private final Chore timekeeping;
 
-    Maintenance(Loop loop, Hosts hosts, Gateway gateway, MedianClock clock, Maps maps, FailedCharges charges) {
+    Maintenance(Loop loop, Hosts hosts, Gateway gateway, MedianClock clock, Maps maps, ChargeAdapter charges) {
         this.charges = charges;
         this.maps = maps;
         this.clock = clock;

@@ -15,7 +15,7 @@ import org.payledger.consensus.ConsensusOptions;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.calls.ShardPort;
-import org.payledger.ledger.gateway.legacy.FailedCharges;
+import org.payledger.ledger.gateway.recovery.ChargeAdapter;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.net.Network;
 import org.payledger.runtime.Loop;
@@ -75,12 +75,12 @@ public final class Node {
      */
     public record Environment(Loops loops, Network network, NodeDirectory directory, Maps maps, MapChart chart,
             ConsensusOptions consensus, Storage storage, Duration rebuildAfter, MeterRegistry registry,
-            LongSupplier compilingMillis, LongSupplier probeNanos, HindranceMeter.Core core, FailedCharges charges,
+            LongSupplier compilingMillis, LongSupplier probeNanos, HindranceMeter.Core core, ChargeAdapter charges,
             Archiving archiving, KeptSightings sightings) {
         /** Reads a file, so call it on no loop. */
         public Environment(Loops loops, Network network, NodeDirectory directory, Maps maps, MapChart chart,
                 ConsensusOptions consensus, Storage storage, Duration rebuildAfter, MeterRegistry registry,
-                LongSupplier compilingMillis, LongSupplier probeNanos, HindranceMeter.Core core, FailedCharges charges,
+                LongSupplier compilingMillis, LongSupplier probeNanos, HindranceMeter.Core core, ChargeAdapter charges,
                 Archiving archiving) {
             this(loops, network, directory, maps, chart, consensus, storage, rebuildAfter, registry, compilingMillis,
                     probeNanos, core, charges, archiving,
@@ -280,7 +280,7 @@ public final class Node {
             ReplicaStatus status = host.replica().status();
             return new NodeReport.Replica(host.number(), status.phase(), status.appliedIndex(),
                     host.usage().diskBytes(), host.fitness().problem(), status.members(), status.forcedQuorums(),
-                    status.deactivated(), cluster.gossip().unheardAmong(status.members()));
+                    status.deactivated(), cluster.gossip().unheardAmong(status.members()), host.hasWantedLog());
         }).toList();
     }
 

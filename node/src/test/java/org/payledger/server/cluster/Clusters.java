@@ -48,7 +48,7 @@ public final class Clusters {
 
     public static NodeReport.Replica replica(int shard, Phase phase, long appliedIndex, @Nullable String problem) {
         return new NodeReport.Replica(shard, phase, appliedIndex, 10, problem, List.of(0, 1, 2), 0, List.of(),
-                List.of());
+                List.of(), true);
     }
 
     /** How many replicas must be copied to reach the goals. */

@@ -21,7 +21,8 @@ class LeftoversTest {
             it has overruled this leader,       3, CATCHING_UP, 90,  2, false
             """)
     void aReplicaGoesOnlyOnItsLeadersWord(String name, int node, Phase phase, long applied, int forced, boolean goes) {
-        var leader = new NodeReport.Replica(0, Phase.LEADING, 100, 0, null, List.of(0, 1, 2), 1, List.of(), List.of());
+        var leader = new NodeReport.Replica(0, Phase.LEADING, 100, 0, null, List.of(0, 1, 2), 1, List.of(), List.of(),
+                true);
         var own = new ReplicaStatus(phase, ReplicaStatus.NO_LEADER, List.of(node), applied, forced, null);
         assertThat(Leftovers.releases(leader, node, own)).as(name).isEqualTo(goes);
     }

@@ -46,6 +46,7 @@ final class HostParts {
     volatile long cacheBytes = Long.MAX_VALUE;
     volatile IntConsumer sightingAsker = _ -> {};
     volatile LongSupplier logWantedAfter = () -> 0;
+    volatile boolean hasWantedLog;
     volatile long lagMicros;
 
     HostParts(int number, Loop loop, ShardState state, Replica<List<Caller>> replica, EntryClock clock,

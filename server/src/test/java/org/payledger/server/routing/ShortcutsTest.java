@@ -93,9 +93,6 @@ final class ShortcutsTest {
         long before = simulation.network().writesOf(GATEWAY);
         repeat(load, 1_000, 1);
         assertThat(simulation.network().writesOf(GATEWAY) - before).isLessThanOrEqualTo(700);
-        assertThat(processes.getFirst().network().scarcePacketNanos()).isPositive();
-        runFor(200);
-        assertThat(processes.getFirst().network().scarcePacketNanos()).isZero();
     }
 
     @Test

@@ -5,7 +5,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.payledger.ledger.gateway.Gateway;
-import org.payledger.ledger.gateway.legacy.FailedCharges;
+import org.payledger.ledger.gateway.recovery.ChargeAdapter;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Release;
@@ -21,7 +21,7 @@ import org.payledger.server.routing.BackgroundGateway;
  * It also tells the ledger what the file knows of the release of a partial capture from before version 7, and of a move
  * that a forced quorum has lost.
  */
-public final class OldCharges implements FailedCharges {
+public final class OldCharges implements ChargeAdapter {
     private final ChargeFiles files = new ChargeFiles();
     private final Executor thread;
 

@@ -27,8 +27,8 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.janitor.Janitor;
-import org.payledger.ledger.gateway.legacy.FailedCharges;
 import org.payledger.ledger.gateway.notices.ChargeStore.Saving;
+import org.payledger.ledger.gateway.recovery.ChargeAdapter;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.tracking.Tracked;
 import org.payledger.ledger.shard.state.RuleVersion;
@@ -224,7 +224,7 @@ final class StripeRig implements AutoCloseable {
     /** Runs both shards' janitors. */
     void tendUntil(BooleanSupplier done) throws InterruptedException {
         // A real gateway refuses any thread but its own.
-        var charges = new FailedCharges() {
+        var charges = new ChargeAdapter() {
             @Override
             public CompletableFuture<Void> review(Gateway gateway, Charge charge) {
                 return new OldCharges(loop).review(gateway, charge)

@@ -233,8 +233,6 @@ final class UnrecordedArchiveTest {
         IntStream.range(0, 4).forEach(id -> archive.bucket.failing.put(id, 1.0));
         script.kill(2);
         script.add(0, 3, 2);
-        // A drain waits so long for an archive that is down.
-        script.runFor(3600);
         script.awaitWell();
         int uploader = cluster.leadersOf(0).getFirst();
         archive.bucket.failing.remove(uploader);

@@ -12,9 +12,9 @@ import org.payledger.ledger.gateway.calls.Calls;
 import org.payledger.ledger.gateway.calls.Futures;
 import org.payledger.ledger.gateway.calls.Soundness;
 import org.payledger.ledger.gateway.legacy.Backfiller;
-import org.payledger.ledger.gateway.legacy.FailedCharges;
 import org.payledger.ledger.gateway.legacy.OldRecordsWalk;
 import org.payledger.ledger.gateway.moves.SlotMover;
+import org.payledger.ledger.gateway.recovery.ChargeAdapter;
 import org.payledger.ledger.gateway.recovery.LossRecovery;
 import org.payledger.ledger.gateway.recovery.OldLossReview;
 import org.payledger.ledger.gateway.recovery.ReservationRebuilder;
@@ -83,10 +83,10 @@ public final class Janitor {
     private long soundMicros;
 
     public Janitor(Gateway gateway, int shard) {
-        this(gateway, shard, FailedCharges.UNKNOWN);
+        this(gateway, shard, ChargeAdapter.UNKNOWN);
     }
 
-    public Janitor(Gateway gateway, int shard, FailedCharges charges) {
+    public Janitor(Gateway gateway, int shard, ChargeAdapter charges) {
         this.gateway = gateway;
         calls = gateway.calls;
         this.shard = shard;

@@ -10,13 +10,14 @@ import java.util.stream.Collectors;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.accounts.PrerequisiteFetcher;
 import org.payledger.ledger.gateway.calls.Futures;
+import org.payledger.ledger.gateway.recovery.ChargeAdapter;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Parcel;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 
 /** Carries out one shard's walk over its past from before cluster version 5. It may die at any step. */
-public record Backfiller(Gateway gateway, int shard, FailedCharges charges) {
+public record Backfiller(Gateway gateway, int shard, ChargeAdapter charges) {
     /** Does one page, and completes with whether there was one. */
     public CompletableFuture<Boolean> step() {
         return gateway.calls.read(shard, new Query.Backfill()).thenCompose(reply -> {

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.calls.Futures;
 import org.payledger.ledger.gateway.calls.Unavailable;
+import org.payledger.ledger.gateway.recovery.ChargeAdapter;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Notice;
@@ -30,7 +31,7 @@ import org.payledger.ledger.protocol.Reply;
  * Goes through a shard's records from before cluster version 7, a page at a time. It has the shard index their refunds, voids
  * and expiries, and list the refunds that may have been taken twice.
  */
-public record OldRecordsWalk(Gateway gateway, int shard, FailedCharges charges) {
+public record OldRecordsWalk(Gateway gateway, int shard, ChargeAdapter charges) {
     private static final int PAYMENTS_AT_ONCE = 16;
 
     /** Returns whether there may be more to do. */

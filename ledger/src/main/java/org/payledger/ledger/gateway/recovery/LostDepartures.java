@@ -14,7 +14,6 @@ import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.calls.Calls;
 import org.payledger.ledger.gateway.calls.Futures;
 import org.payledger.ledger.gateway.calls.Unavailable;
-import org.payledger.ledger.gateway.legacy.FailedCharges;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.KeyHash;
@@ -36,7 +35,7 @@ final class LostDepartures {
     private final Gateway gateway;
     private final Calls calls;
     private final int shard;
-    private final FailedCharges adapter;
+    private final ChargeAdapter adapter;
     /** Where each charge that has moved waits in its latest generation, by its id. */
     private final Map<String, WaitingCharge> arrivals = new HashMap<>();
     /** The cursor of each shard's next page in the search for those, which is empty once it has ended. */
@@ -44,7 +43,7 @@ final class LostDepartures {
     private final Map<Integer, Optional<byte[]>> own = new HashMap<>();
     private int runs;
 
-    LostDepartures(Gateway gateway, int shard, FailedCharges adapter) {
+    LostDepartures(Gateway gateway, int shard, ChargeAdapter adapter) {
         this.gateway = gateway;
         calls = gateway.calls;
         this.shard = shard;

@@ -16,7 +16,6 @@ import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.calls.Calls;
 import org.payledger.ledger.gateway.calls.Futures;
 import org.payledger.ledger.gateway.calls.Unavailable;
-import org.payledger.ledger.gateway.legacy.FailedCharges;
 import org.payledger.ledger.gateway.moves.LostTime;
 import org.payledger.ledger.model.Case;
 import org.payledger.ledger.protocol.Command;
@@ -46,11 +45,11 @@ public final class ReservationRebuilder {
     private final Calls calls;
     private final int shard;
     private final LostTime lostTime;
-    private final FailedCharges adapter;
+    private final ChargeAdapter adapter;
     private @Nullable Search search;
     private boolean neverForced;
 
-    public ReservationRebuilder(Gateway gateway, int shard, FailedCharges adapter) {
+    public ReservationRebuilder(Gateway gateway, int shard, ChargeAdapter adapter) {
         this.gateway = gateway;
         this.adapter = adapter;
         calls = gateway.calls;

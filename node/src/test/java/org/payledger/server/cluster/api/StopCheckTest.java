@@ -91,7 +91,7 @@ class StopCheckTest {
     @Test
     void aVoterThatTheLeaderHasDeactivatedCountsForNothingThoughItLooksWell() {
         ClusterStatus status = with(0,
-                _ -> new Replica(0, Phase.LEADING, 5, 10, null, List.of(0, 1, 2), 0, List.of(2), List.of()));
+                _ -> new Replica(0, Phase.LEADING, 5, 10, null, List.of(0, 1, 2), 0, List.of(2), List.of(), true));
         assertThat(check(status, 1).safe()).isFalse();
         assertThat(check(status, 2).safe()).isTrue();
     }
@@ -102,10 +102,10 @@ class StopCheckTest {
         List<NodeReport> reports = new ArrayList<>(reports(THREE));
         List<Integer> voters = List.of(0, 1, 2);
         reports.set(1, Clusters.report(1, 0,
-                List.of(new Replica(0, Phase.FOLLOWING, 5, 10, null, voters, 0, List.of(), List.of(2))))
+                List.of(new Replica(0, Phase.FOLLOWING, 5, 10, null, voters, 0, List.of(), List.of(2), true)))
                 .withCluster(new CertificateExpiry(Instant.EPOCH).problems(Instant.MAX), 0, 0, null, null));
         reports.set(2, Clusters.report(2, 0,
-                List.of(new Replica(0, Phase.FOLLOWING, 5, 10, null, voters, 0, List.of(), List.of(1)))));
+                List.of(new Replica(0, Phase.FOLLOWING, 5, 10, null, voters, 0, List.of(), List.of(1), true))));
         assertThat(check(status(THREE, reports), 1).reasons()).isEmpty();
         assertThat(check(status(THREE, reports), 0).safe()).as("the node that both hear").isFalse();
     }
@@ -170,6 +170,6 @@ class StopCheckTest {
     }
 
     private static Replica replica(int shard, Phase phase, List<Integer> voters) {
-        return new Replica(shard, phase, 5, 10, null, voters, 0, List.of(), List.of());
+        return new Replica(shard, phase, 5, 10, null, voters, 0, List.of(), List.of(), true);
     }
 }

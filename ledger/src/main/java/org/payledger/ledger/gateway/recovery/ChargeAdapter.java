@@ -1,4 +1,4 @@
-package org.payledger.ledger.gateway.legacy;
+package org.payledger.ledger.gateway.recovery;
 
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -12,9 +12,9 @@ import org.payledger.ledger.protocol.WaitingCharge;
  * moved just before a forced quorum.
  */
 @FunctionalInterface
-public interface FailedCharges {
+public interface ChargeAdapter {
     /** For a ledger that has no processor's adapter before it. */
-    FailedCharges UNKNOWN = (_, _) -> CompletableFuture.allOf();
+    ChargeAdapter UNKNOWN = (_, _) -> CompletableFuture.allOf();
 
     /** Lists what the ledger lacks of a charge. It is called, and completes, on the gateway's thread, and may be repeated. */
     CompletableFuture<Void> review(Gateway gateway, Charge charge);
