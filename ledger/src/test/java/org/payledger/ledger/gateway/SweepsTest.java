@@ -9,8 +9,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.gateway.accounts.BalanceReads;
 import org.payledger.ledger.gateway.calls.Unavailable;
+import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Recorded;
@@ -147,6 +150,26 @@ final class SweepsTest extends LedgerScript {
         release.run();
         assertThat(world.await(last)).isEqualTo(123);
         assertThat(first).allMatch(read -> world.await(read) >= 100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void readsThatWaitForOneShardHoldUpNoAccountThatIsNotOnIt(boolean sweepsAlone) {
+        Gateway through = sweepsAlone ? sweepingAlone() : gateway;
+        String cafe = create(on(0, "cafe"), AccountKind.MERCHANT, "USD", 0, 0);
+        for (String payer : List.of(customer(1, 1000), two)) {
+            applied(payment(payer, shop, 1, 0));
+            applied(payment(payer, cafe, 2, 0));
+        }
+        applied(payment(three, shop, 1, 0));
+        List.of(shop, cafe).forEach(id -> world.await(read(through, id)));
+        world.setReachable(3, false);
+        List<CompletableFuture<Long>> stuck = Stream.generate(() -> read(through, shop)).limit(300).toList();
+        world.pass(30_000);
+        CompletableFuture<Long> unrelated = read(through, cafe);
+        world.pass(30_000);
+        assertThat(unrelated).isCompletedWithValue(4L);
+        assertThat(stuck).noneMatch(CompletableFuture::isDone);
     }
 
     @Test

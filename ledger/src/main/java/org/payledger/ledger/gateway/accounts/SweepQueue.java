@@ -8,8 +8,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.Supplier;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.calls.Calls;
 import org.payledger.ledger.gateway.calls.Futures;
@@ -17,7 +18,7 @@ import org.payledger.ledger.gateway.calls.Unavailable;
 
 /**
  * Bounds the work that one gateway's reads of split accounts give each shard. A read begins once every shard that it needs has
- * a place for it, and keeps those places until it ends. Until then it waits, oldest first, and shares its turn with the other
+ * a place for it, and gives each back when its shard has answered. Until then it waits, oldest first, and shares its turn with the other
  * reads of its account. So a read is refused before any part is asked, and a slow shard delays only the reads that ask it.
  */
 final class SweepQueue {
@@ -48,7 +49,7 @@ final class SweepQueue {
     }
 
     private final Calls calls;
-    private final Function<String, CompletableFuture<Optional<AccountView>>> readAfresh;
+    private final BiFunction<String, IntConsumer, CompletableFuture<Optional<AccountView>>> readAfresh;
     private final SequencedMap<String, Turn> waiting = new LinkedHashMap<>();
     /** By shard, the places of the reads under way, less those that have been earned. */
     private int[] taken = {};
@@ -58,7 +59,7 @@ final class SweepQueue {
     private boolean due;
 
     /** @param readAfresh must use nothing that was read before, since that may be older than some of the reads that share it */
-    SweepQueue(Calls calls, Function<String, CompletableFuture<Optional<AccountView>>> readAfresh) {
+    SweepQueue(Calls calls, BiFunction<String, IntConsumer, CompletableFuture<Optional<AccountView>>> readAfresh) {
         this.calls = calls;
         this.readAfresh = readAfresh;
     }
@@ -74,10 +75,16 @@ final class SweepQueue {
         return turn.result.copy();
     }
 
-    /** @param atOnce makes the read, if it need not wait */
+    /** Whether a new read of these shards would begin at once. */
+    boolean admits(BitSet shards) {
+        serve();
+        return hasPlaces(shards);
+    }
+
+    /** @param atOnce makes the read if it need not wait, and tells its argument of each shard that has answered */
     CompletableFuture<Optional<AccountView>> read(String account, BitSet shards,
-            Supplier<CompletableFuture<Optional<AccountView>>> atOnce) {
-        if (!due && hasPlaces(shards)) {
+            Function<IntConsumer, CompletableFuture<Optional<AccountView>>> atOnce) {
+        if (admits(shards)) {
             add(taken, shards, 1);
             return run(shards, atOnce);
         }
@@ -116,13 +123,21 @@ final class SweepQueue {
     }
 
     private CompletableFuture<Optional<AccountView>> run(BitSet shards,
-            Supplier<CompletableFuture<Optional<AccountView>>> read) {
-        return Futures.attempt(read).whenComplete((_, failure) -> {
-            add(taken, shards, -1);
+            Function<IntConsumer, CompletableFuture<Optional<AccountView>>> read) {
+        BitSet held = (BitSet) shards.clone();
+        return Futures.attempt(() -> read.apply(shard -> giveBack(held, shard))).whenComplete((_, failure) -> {
+            add(taken, held, -1);
+            held.clear();
             if (waiting.isEmpty()) return;
             if (failure == null) earn(shards);
             serveSoon();
         });
+    }
+
+    private void giveBack(BitSet held, int shard) {
+        if (!held.get(shard)) return;
+        held.clear(shard);
+        if (taken[shard]-- + kept[shard] >= places() && !waiting.isEmpty()) serveSoon();
     }
 
     private void earn(BitSet shards) {
@@ -136,6 +151,7 @@ final class SweepQueue {
     }
 
     private void serve() {
+        if (!due) return;
         due = false;
         Arrays.fill(kept, 0);
         int keepers = places() / 2;
@@ -150,7 +166,7 @@ final class SweepQueue {
         }
         served.forEach(this::remove);
         for (Turn turn : served) {
-            run(turn.shards, () -> readAfresh.apply(turn.account)).whenComplete((view, failure) -> {
+            run(turn.shards, answered -> readAfresh.apply(turn.account, answered)).whenComplete((view, failure) -> {
                 if (failure == null) {
                     turn.result.complete(view);
                 } else {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.calls.Calls;
 import org.payledger.ledger.gateway.calls.Patience;
@@ -44,8 +45,9 @@ final class Sweeps {
      * Adds an account's active parts to its outline. The result is empty if the account must be read again.
      *
      * @param outline null to have the home and every shard asked at once
+     * @param answered is told of each shard that has answered or failed
      */
-    CompletableFuture<Optional<Outline>> read(String account, @Nullable Outline outline) {
+    CompletableFuture<Optional<Outline>> read(String account, @Nullable Outline outline, IntConsumer answered) {
         Tally tally = outline == null ? unstarted.get(account) : null;
         if (tally == null) {
             tally = new Tally(account, spans);
@@ -61,6 +63,7 @@ final class Sweeps {
                 tally.take(outline);
             }
         }
+        tally.listeners.add(answered);
         if (!due) calls.soon(this::sweep);
         due = true;
         return tally.result;

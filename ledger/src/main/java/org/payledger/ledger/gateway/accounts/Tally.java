@@ -1,5 +1,6 @@
 package org.payledger.ledger.gateway.accounts;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -7,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Exact;
 import org.payledger.ledger.protocol.Outline;
@@ -20,6 +22,8 @@ final class Tally {
     final String account;
     /** The completed outline, or empty if the account must be read again. */
     final CompletableFuture<Optional<Outline>> result = new CompletableFuture<>();
+    /** Are told of each shard that has answered or failed. */
+    final List<IntConsumer> listeners = new ArrayList<>(1);
     private final SubAccountReads spans;
     private final BitSet awaited = new BitSet();
     private final Map<Integer, Throwable> failures = new HashMap<>();
@@ -62,13 +66,18 @@ final class Tally {
     void take(int shard, Reply.Shares.Share share) {
         if (shard >= shares.length) shares = Arrays.copyOf(shares, awaited.length());
         shares[shard] = share;
-        awaited.clear(shard);
-        advance();
+        heardFrom(shard);
     }
 
     void fail(int shard, Throwable failure) {
         failures.put(shard, failure);
+        heardFrom(shard);
+    }
+
+    private void heardFrom(int shard) {
         awaited.clear(shard);
+        for (IntConsumer listener : listeners)
+            listener.accept(shard);
         advance();
     }
 

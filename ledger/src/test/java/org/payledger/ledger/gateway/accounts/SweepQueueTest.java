@@ -25,7 +25,8 @@ final class SweepQueueTest {
     private final World world = new World(1, LedgerRules.defaults(1), 1, 0);
     private final SequencedMap<String, CompletableFuture<Optional<AccountView>>> underWay = new LinkedHashMap<>();
     private final List<String> begun = new ArrayList<>();
-    private final SweepQueue queue = new SweepQueue(new Calls(world.newPort(), () -> SlotMap.even(128)), this::begin);
+    private final SweepQueue queue = new SweepQueue(new Calls(world.newPort(), () -> SlotMap.even(128)),
+            (account, _) -> begin(account));
 
     @Test
     void aBacklogGoesOldestFirstAndNoFasterThanItIsAnswered() {
@@ -90,7 +91,7 @@ final class SweepQueueTest {
     private CompletableFuture<Optional<AccountView>> read(String account, int... shards) {
         BitSet needed = new BitSet();
         IntStream.of(shards).forEach(needed::set);
-        return queue.read(account, needed, () -> begin(account));
+        return queue.read(account, needed, _ -> begin(account));
     }
 
     private CompletableFuture<Optional<AccountView>> begin(String account) {
