@@ -23,6 +23,8 @@ _MOST_NODES_IN_USE = 8
 # The gateways are used from this many calls a second for each, unless this many are unanswered for each.
 _RATE_FOR_GATEWAY = 500
 _LOAD_FOR_GATEWAY = 2048
+# A client stays with the gateways of a larger cluster, since its other nodes reach the shards through them.
+_MOST_NODES_THAT_SHARE = 18
 _STEADY_SECONDS = 5
 _MOST_REJECTIONS = 3
 _FIRST_BACKOFF_SECONDS = 0.02
@@ -51,6 +53,7 @@ class Dispatcher:
         self._gateways = Gateways()
         self._to_gateways: dict[str, Link] = {}
         self._rest_of_run: list[Link] = []
+        self._is_large = False
         self._calls = 0
         self._counted_since = monotonic()
         self._busy_until = 0.0
@@ -92,6 +95,9 @@ class Dispatcher:
     def heard(self, on: Link, routes: object) -> None:
         known = self._gateways
         self._gateways = known.after(on.url, on in self._links.current, routes)
+        if isinstance(routes, dict) and self._gateways.is_own(routes):
+            nodes = routes.get("nodes")
+            self._is_large = isinstance(nodes, int) and nodes > _MOST_NODES_THAT_SHARE
         if self._gateways is not known:
             self._links.keep_gateways(self._gateways.urls, on.endpoint)
             self._to_gateways = {}
@@ -174,7 +180,7 @@ class Dispatcher:
             if links and self._calls >= _RATE_FOR_GATEWAY * len(links) * (now - self._counted_since):
                 self._busy_until = now + _STEADY_SECONDS
             self._calls, self._counted_since = 0, now
-        if links and self._pending.count > _LOAD_FOR_GATEWAY * len(links):
+        if links and not self._is_large and self._pending.count > _LOAD_FOR_GATEWAY * len(links):
             self._behind_until = now + _STEADY_SECONDS
         self._to_gateways = {}
         if self._behind_until <= now < self._busy_until:

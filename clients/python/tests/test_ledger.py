@@ -108,6 +108,22 @@ class LedgerTest(unittest.IsolatedAsyncioTestCase):
                 await self.pay_all(ledger, 500)
         self.assertEqual(foreign.keys, [])
 
+    async def test_a_backlog_does_not_take_a_client_from_the_gateways_of_a_large_cluster(self) -> None:
+        gateways = [{"url": self.other.url, "slots": [{"from": 0, "to": 16384, "shard": 0}]}]
+        for node in self.node, self.other:
+            node.routes = {"cluster": "ours", "version": 1, "url": node.url, "gateways": gateways, "nodes": 19}
+            node.script = lambda key: None if key.startswith("stalled") else applied(key)
+        ledger = self.client(self.node)
+        for _ in range(5):
+            await self.pay_all(ledger, 10)
+        stalled = asyncio.gather(*(ledger.pay_for_id(f"stalled{i}", PAYMENT) for i in range(2100)))
+        async with asyncio.timeout(50):
+            while not self.other.keys or self.node.keys:
+                self.node.keys = []
+                await self.pay_all(ledger, 500)
+        await ledger.close()
+        await stalled
+
     async def test_a_call_that_its_node_passes_over_is_sent_again_and_delays_no_others(self) -> None:
         ledger = self.client(self.node, attempt_timeout=0.5)
         for _ in range(5):

@@ -3,7 +3,7 @@ import type { Endpoint } from './connection.js';
 import { Gateways } from './gateways.js';
 import { Link, type LinkOwner, TICK_MS } from './link.js';
 import { Links } from './links.js';
-import { isRejection, noAnswer, type Outcome, type Problem } from './outcome.js';
+import { isObject, isRejection, noAnswer, type Outcome, type Problem } from './outcome.js';
 import { Pending } from './pending.js';
 import { covers, keyTarget } from './routing.js';
 
@@ -14,6 +14,8 @@ const MOST_NODES_IN_USE = 8;
 /** The gateways are used from this many calls a second for each, unless this many are unanswered for each. */
 const RATE_FOR_GATEWAY = 500;
 const LOAD_FOR_GATEWAY = 2048;
+/** A client stays with the gateways of a larger cluster, since its other nodes reach the shards through them. */
+const MOST_NODES_THAT_SHARE = 18;
 const STEADY_MS = 5000;
 const MOST_REJECTIONS = 3;
 /** The drawback of each step of a node's distance. */
@@ -41,6 +43,7 @@ export class Dispatcher implements LinkOwner {
   #idleTicks = 0;
   #gateways = new Gateways();
   readonly #toGateways = new Map<string | undefined, Link>();
+  #isLarge = false;
   #calls = 0;
   #countedSinceMs = performance.now();
   #busyUntilMs = 0;
@@ -83,6 +86,7 @@ export class Dispatcher implements LinkOwner {
   heard(on: Link, routes: unknown): void {
     const known = this.#gateways;
     this.#gateways = known.after(on.url, this.#links.current.includes(on), routes);
+    if (isObject(routes) && this.#gateways.isOwn(routes)) this.#isLarge = Number(routes.nodes) > MOST_NODES_THAT_SHARE;
     if (this.#gateways === known) return;
     this.#links.keepGateways(this.#gateways.urls);
     this.#toGateways.clear();
@@ -167,7 +171,8 @@ export class Dispatcher implements LinkOwner {
       this.#calls = 0;
       this.#countedSinceMs = nowMs;
     }
-    if (links.size > 0 && this.#pending.count > LOAD_FOR_GATEWAY * links.size) this.#behindUntilMs = nowMs + STEADY_MS;
+    if (links.size > 0 && !this.#isLarge && this.#pending.count > LOAD_FOR_GATEWAY * links.size)
+      this.#behindUntilMs = nowMs + STEADY_MS;
     this.#toGateways.clear();
     if (nowMs < this.#behindUntilMs || nowMs >= this.#busyUntilMs) return;
     for (const [url, link] of links) {

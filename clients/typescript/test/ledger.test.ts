@@ -97,6 +97,24 @@ test('a busy client comes to use the gateway of its own cluster, and no others',
   assert.deepEqual(foreign.keys, []);
 });
 
+test('a backlog does not take a client from the gateways of a large cluster', { timeout: 60_000 }, async (t) => {
+  const [given, gateway] = [await FakeNode.start(t), await FakeNode.start(t)];
+  const gateways = [{ url: gateway.url, slots: [{ from: 0, to: 16_384, shard: 0 }] }];
+  const ledger = new Ledger({ urls: [given.url], ...PATIENT });
+  let stalls = true;
+  for (const node of [given, gateway]) {
+    node.routes = { cluster: 'ours', version: 1, url: node.url, gateways, nodes: 19 };
+    node.script = (key) => (stalls && key.startsWith('stalled') ? failed(429, 'overloaded') : applied(key));
+  }
+  const stalled = Promise.all(Array.from({ length: 2100 }, (_, i) => ledger.payForId(`stalled${i}`, PAYMENT)));
+  do {
+    given.keys = [];
+    await payAll(ledger, 500);
+  } while (given.keys.some((key) => key.startsWith('k')));
+  stalls = false;
+  (await stalled).forEach(orThrow);
+});
+
 test('a call that its node passes over is sent again, and delays no others', async (t) => {
   const node = await FakeNode.start(t);
   const ledger = new Ledger({ urls: [node.url], apiKey: 'secret', attemptTimeoutMs: 500 });

@@ -111,6 +111,14 @@ final class Dispatcher {
         }
     }
 
+    private synchronized boolean beginOrWait(LookUp read) {
+        boolean begins = singleReads < MOST_SINGLE_READS && waitingReads.isEmpty();
+        if (begins) singleReads++;
+        else
+            waitingReads.add(read);
+        return begins;
+    }
+
     private synchronized @Nullable LookUp takeRead() {
         if (singleReads == MOST_SINGLE_READS || waitingReads.isEmpty()) return null;
         singleReads++;
@@ -210,10 +218,10 @@ final class Dispatcher {
 
         @Override
         void sendWithoutStream() {
-            synchronized (Dispatcher.this) {
-                waitingReads.add(this);
-            }
-            sendWaitingReads();
+            // In an outage, offering it to the streams again would only put it back in their backlog.
+            if (beginOrWait(this)) attempt();
+            else
+                sendWaitingReads();
         }
 
         void attempt() {

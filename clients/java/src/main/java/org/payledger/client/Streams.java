@@ -20,7 +20,7 @@ import tools.jackson.databind.JsonNode;
  *
  * <p>A client that can fill packets for all the cluster's {@link Gateways} keeps a stream to each, and sends a call to its own.
  * One that can fill only some keeps to those, since any other node would pass its calls to a gateway.
- * It stops if they fall behind, so that all nodes share the work.
+ * In a small cluster it stops if they fall behind, so that all nodes share the work.
  *
  * <p>A call that finds no room in any stream's {@link Window} waits in the {@link Backlog}. So does every call in an <b>outage</b>,
  * from the loss of the last stream until some node answers. New streams are then tried often, and so is the oldest call.
@@ -51,6 +51,8 @@ final class Streams {
     private static final int FEWEST_GATEWAYS = 8;
     /** Unanswered calls for each gateway beyond which they have fallen behind. Using all nodes doubles the waits, and that alone must not reach it. */
     private static final int LOAD_FOR_GATEWAY = 2_048;
+    /** In a larger cluster, the other nodes reach the shards through the gateways, and only give the leaders more and smaller frames. */
+    private static final int MOST_NODES_THAT_SHARE = 18;
     /** How long a client goes on using the gateways, or all nodes, after the reason has passed. */
     private static final long STEADY_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final int TICKS_IN_RATE = 16;
@@ -262,7 +264,8 @@ final class Streams {
         }
         chooseGateways(nowNanos);
         int count = (filled.urls().isEmpty() ? gateways : filled).urls().size();
-        if (count > 0 && (load > LOAD_FOR_GATEWAY * count || rate > MOST_RATE_FOR_GATEWAY * count))
+        boolean behind = load > LOAD_FOR_GATEWAY * count && nodes <= MOST_NODES_THAT_SHARE;
+        if (count > 0 && (behind || rate > MOST_RATE_FOR_GATEWAY * count))
             allNodesUntilNanos = nowNanos + STEADY_NANOS;
         if (made > 0 || load > 0) calledNanos = nowNanos;
         double earned = earned(rate, load, nodes, threads);

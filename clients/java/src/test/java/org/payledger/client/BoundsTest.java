@@ -194,6 +194,16 @@ class BoundsTest {
     }
 
     @Test
+    void theOldestCallIsTriedWhileNoNodeListensEvenIfItIsALookUp() {
+        LedgerClient client = streamingClient();
+        node.close();
+        assertThat(client.withTimeout(Duration.ofSeconds(1)).transfer("first", TRANSFER).join())
+                .isInstanceOf(Outcome.Unknown.class);
+        assertThatThrownBy(() -> client.withTimeout(Duration.ofSeconds(3)).account("a"))
+                .hasMessageStartingWith("unreachable");
+    }
+
+    @Test
     void anAttemptThatItsNodeHasNotReachedDoesNotTimeOut() throws InterruptedException {
         Duration attemptTimeout = Duration.ofMillis(1);
         var transport = new Transport(List.of(node.url()), new RealSurroundings(false, null, attemptTimeout),

@@ -239,6 +239,20 @@ class StreamsTest {
     }
 
     @Test
+    void aBacklogDoesNotTakeAClientFromTheGatewaysOfALargeCluster() {
+        LedgerClient busy = LedgerClient.builder(List.of(nodes.get(0).url()), "secret")
+                .attemptTimeout(Duration.ofMinutes(10)).timeout(Duration.ofMinutes(10)).build();
+        nameGateways(1, 1, 2);
+        nodes.forEach(node -> node.routes += ",\"nodes\":19");
+        transferUntil(busy, () -> nodes.get(0).lines.isEmpty());
+        nodes.forEach(node -> node.script = line -> key(line).startsWith("stalled") ? null : applied(key(line)));
+        var stalled = IntStream.range(0, 4_500).mapToObj(i -> busy.transfer("stalled" + i, TRANSFER)).toList();
+        for (int round = 0; round < 5; round++)
+            transferUntil(busy, () -> nodes.get(0).lines.isEmpty());
+        stalled.forEach(call -> call.cancel(false));
+    }
+
+    @Test
     void aGatewaysAddressThatAnswersForAnotherClusterGetsNoCall() {
         LedgerClient busy = LedgerClient.builder(List.of(nodes.get(0).url()), "secret").build();
         nameGateways(1, 1, 2);
