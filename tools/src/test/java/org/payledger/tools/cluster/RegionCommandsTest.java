@@ -45,7 +45,7 @@ class RegionCommandsTest {
                 Thread.sleep(100);
             JsonNode routes = LedgerClient.builder(List.of(urls.get(2)), cluster.nodes().apiKey()).build()
                     .get("/v1/routes");
-            assertThat(routes.path("far").asBoolean()).isTrue();
+            assertThat(routes.path("far").asBoolean()).as("%s", routes).isTrue();
             assertThat(routes.path("successor").asBoolean(true)).isFalse();
 
             assertThat(refusal(root, "cluster", "regions", "central,east,mars")).contains("the zone mars");
