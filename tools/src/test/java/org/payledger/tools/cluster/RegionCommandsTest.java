@@ -41,7 +41,9 @@ class RegionCommandsTest {
             client.createAccount(NewAccount.customer("ann", "USD", 700)).join().orThrow();
 
             assertThat(cluster.run("cluster", "regions", "central,east,west")).contains("central leads 2 shards");
-            while (leadingCheck(urls.get(0)) != 503 || leadingCheck(urls.get(1)) != 200)
+            // West may have led first, and hears of each map a moment later than the node that wrote it.
+            while (leadingCheck(urls.get(0)) != 503 || leadingCheck(urls.get(1)) != 200
+                    || leadingCheck(urls.get(2)) != 503)
                 Thread.sleep(100);
             JsonNode routes = LedgerClient.builder(List.of(urls.get(2)), cluster.nodes().apiKey()).build()
                     .get("/v1/routes");
