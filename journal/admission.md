@@ -195,6 +195,25 @@ so they cannot do it in under 17 s.
 
 [Later runs](hardships.md#floods) found that the generator had caused part of the slow recovery from a flood.
 
+### Four fifths at five times capacity
+
+The goal became 80% served, with a recovery that needs no help. A node serves about what its refusals leave, and a profile of those was flat: parsing the head, and the write. So writes' refusals get a sixth of the time again.
+They get a quarter only while some request has waited its whole two seconds.
+
+`hardship.sh flood` and `client-flood` ran side by side on the benchmark machine, with the builds in turn. Its host took time from the runs marked with a star, so their capacity was measured too low.
+
+| | Before | Now |
+|---|---|---|
+| Single requests: capacity, thousands a second | 69* / 96 / 120 | 91 / 72* / 117 |
+| Served | 84%* / 77% / 67% | 83% / 117%* / 80% |
+| Refused, thousands a second | 186* / 267 / 296 | 170 / 181* / 200 |
+| Never answered, thousands | 145* / 162 / 812 | 1,096 / 3* / 1,688 |
+| Slow seconds afterwards | 1 / 1 / 2 | 2 / 1 / 2 |
+| Through the client: served | 145% / 107% / 128% | 142% / 130% / 104% |
+
+The goal is met in each run, narrowly. The ranges overlap if the disturbed runs count, and the client met it before. **The price is that more of such a flood gets no answer, and waits in its sender.**
+Callers that send one request at a time on each of 2,048 connections were not refused at all by a lone node, since they can have so few waiting. It served its whole capacity (one run, on a busy machine).
+
 ## Pacing by bytes
 
 The scans' rest depended on their latency, and the feed and backups had none. Each lane of pages now has a rate of bytes while its loop serves writes, and pages of

@@ -20,10 +20,29 @@ Both came from [the rule for a lagging shard](bugs/slow-shard-starves-healthy-sh
 
 A notification by key learns its second shard only from the first. It changes nothing there, so it asks for room again, and can be refused between the two.
 
+## Results
+
+`RATE=4000 CUSTOMERS=20000 WARM_UP=15 AFTER=5 hardship.sh slow-shard` slows each sync of one shard of four for 30 s, under the mix through the Java client. It ran on three one-core nodes of the benchmark machine, beside other drills,
+with the builds in turn. The client was the same in all runs. The middle column is the bulkheads alone, with a fixed share and nothing let off. Every answer and final balance was right.
+
+| Each sync takes | Payments | Before | Fixed places | Now |
+|---|---|---|---|---|
+| 300 ms | p99, s | 28.0 / 25.7 / 26.6 | 20.0 / 19.6 / 17.3 | 11.5 / 17.3 / 3.8 |
+| | Longest wait, s | 32.2 / 31.2 / 31.1 | 28.0 / 23.3 / 20.3 | 15.9 / 22.8 / 8.4 |
+| | p90, s | 13.8 / 12.5 / 12.8 | 15.7 / 14.5 / 12.0 | 7.6 / 12.9 / 1.7 |
+| | Resends of all calls, thousands | 327 / 333 / 330 | 367 / 383 / 336 | 271 / 316 / 104 |
+| | Logged 429s with the key reserved | 109 of 337, 105 of 275, 170 of 308 | None of 1,108 | None of 519 |
+| 150 ms | p99, s | 2.7 / 1.6 / 1.8 | 6.6 / 6.1 / 5.6 | 1.7 / 1.5 / 1.8 |
+| | Resends of all calls, thousands | 84 / 68 / 69 | 341 / 343 / 340 | 53 / 45 / 57 |
+
+So order alone takes a quarter off the p99 of a shard that cannot keep up, and triples that of one that can. That was the client's line's fault too, and places that grow remove it. At 150 ms there is no gain in the p99.
+In a run whose log we read, the slow shard also changed leader twice, for seconds each time, which may be why the runs at 300 ms differ so much. The cost to a calm cluster was not measured apart.
+
 ## Wrong guesses
 
 The figures are from `RoutingTest`, and are simulated: 2,000 writes a second for 14 s, with steps of 1.5 s and a retry after 1 to 2 s. The first 2,000 begin before the shard is known to lag.
 
+- **That a fixed share would do.** See the table. The first version had one.
 - **That a wait of one second in line is enough.** Places come free in bursts, one round trip apart, so the oldest left the line just before its turn. Of 5,604 that were served, the first that was left out was number 2,791.
   With two seconds it is number 4,670, and with two seconds but no memory of ages, 2,533.
 - **That a request could pass two lines in turn.** It spent its wait in the first, and the requests that needed both shards made no progress at all.

@@ -44,3 +44,17 @@ Both fell behind for good, since the node had only a part of its core. So this s
 
 The slice now grows after all: to half of the time since the lane's last slice, from 4 to 20 ms. That also counts the turns in which the lane had to yield.
 A warm node refused no event at 1,000 a second beside a flat-out client, with or without it. So what is left of the bug needs a cold node, whose core the compilers share.
+
+A cold one-core node then ran as under [Method](#method), for 25 s, on the benchmark machine beside other drills. No answer was wrong.
+
+| | An event's median wait, s | Requests resent, thousands |
+|---|---|---|
+| Before | 15.7 / 12.2 / 3.1 | 77 / 40 / 9 |
+| **The growing slice** | 6.3 / 5.2 / 5.4 | 20 / 33 / 43 |
+| Also, writes keep to their least room while signed events wait | 1.0 to 2.5, in six runs | 0.5 to 42 |
+
+**So no gain is shown on a cold node, and it still refuses events.** The slice stays since it removes a bound that the model shows. In a cold node's log, events took about 2 s, which is too long to earn room.
+`AdmissionTest.refusesNoSignedEventWhilePaymentsMakeEachCallSlow` models that, and fails.
+
+The last row aims at it, but cannot be compared: it always ran second, when the other drills had warmed up. In two pairs on a busy machine it was no better than the slice alone. It was left out because a slow answer from Stripe's API
+could then hold payments to their least room, which [costs a quarter of their capacity](fair-keys.md#floods-of-single-calls-still-a-trade). A fair comparison is the next thing to do.

@@ -230,6 +230,17 @@ class AdmissionTest {
         assertThat(refused).as("the events that were refused").isZero();
     }
 
+    /** On a cold node that payments saturate, each of an event's four calls takes half a second. */
+    @Test
+    @KnownIssue(symptom = "the events that were refused")
+    void refusesNoSignedEventWhilePaymentsMakeEachCallSlow() {
+        admission = admission(Lane.NOTIFICATIONS);
+        lengths = 4;
+        run(20_000, 2000, () -> offer("stripe", 1));
+        run(5000, 2000, () -> offer("stripe", 1));
+        assertThat(refused).as("the events that were refused").isZero();
+    }
+
     /** A connection has one request in line, so this is the longest line that connections can make. */
     @ParameterizedTest
     @EnumSource(names = {"WRITES", "READS", "LISTS"})
