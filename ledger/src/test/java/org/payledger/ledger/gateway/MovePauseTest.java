@@ -8,6 +8,8 @@ import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.gateway.calls.Futures;
 import org.payledger.ledger.gateway.moves.Pause;
 import org.payledger.ledger.model.Fact;
@@ -50,12 +52,16 @@ final class MovePauseTest extends LedgerScript {
         assertThat(world.await(moveTheSlot()).rows()).as("rows that pass over in the pause").isLessThan(1100);
     }
 
-    @Test
-    void onlyAFewPagesTravelAtOnceAndNoneHoldsManyNotices() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void onlyAFewPagesTravelAtOnceAndNoneHoldsManyNotices(boolean waitBeforeTheMove) {
+        Runnable notify = () -> each(12_000,
+                i -> gateway.notifyByKey(tag + i % 6, new Fact(Fact.Type.REFUND_SUCCEEDED, "r" + i, 1)));
+        if (waitBeforeTheMove) notify.run();
         CompletableFuture<Runnable> copying = holdTheCopy();
         CompletableFuture<Pause> move = moveTheSlot();
         Runnable goOn = world.await(copying);
-        each(12_000, i -> gateway.notifyByKey(tag + i % 6, new Fact(Fact.Type.REFUND_SUCCEEDED, "r" + i, 1)));
+        if (!waitBeforeTheMove) notify.run();
         CompletableFuture<Runnable> held = port.hold(3, isPage(3));
         goOn.run();
         Runnable release = world.await(held);
@@ -93,6 +99,18 @@ final class MovePauseTest extends LedgerScript {
         goOn.run();
         assertThat(world.await(move).rows()).isBetween(8000, 8010);
         assertThat(refused).isDone();
+        assertThat(world.shard(3).status().parkedKeys()).isEqualTo(8000);
+    }
+
+    @Test
+    void soIsOneThatIsRefusedBeforeThePause() {
+        each(8000, i -> gateway.notifyByKey(tag + i, Fact.SUCCEEDED));
+        CompletableFuture<Runnable> refused = port.refuse(3, isPage(7));
+        CompletableFuture<Pause> move = moveTheSlot();
+        world.await(refused);
+        CompletableFuture<Runnable> restarted = port.hold(3, Command.Expect.class::isInstance);
+        assertThat(world.await(move).rows()).isLessThan(1100);
+        assertThat(restarted).isNotDone();
         assertThat(world.shard(3).status().parkedKeys()).isEqualTo(8000);
     }
 

@@ -10,7 +10,10 @@ import org.payledger.ledger.gateway.janitor.Janitor;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.shard.state.RuleVersion;
 
-/** A node that drives a move is paused as the source is forced, and wakes once that has been mended. */
+/**
+ * A node that drives a move is paused as the source is forced, and wakes once that has been mended. If the target has
+ * heard of the handover by then, the old copy is declined, and a whole one is forced.
+ */
 final class PausedMoverTest extends ForcedLedger {
     static IntStream pauses() {
         return IntStream.range(0, 30).map(step -> 400 * step);
@@ -23,13 +26,14 @@ final class PausedMoverTest extends ForcedLedger {
         PausingPort port = new PausingPort(world);
         int slot = SlotMap.slotOf(shop);
         new Gateway(port, world.rules, world::map).moveSlots(slot, slot + 1, THIRD);
-        // Once the target has heard of the handover, a copy that lacks it is declined, and there is no loss to be paused through.
-        for (int passed = 0; passed < pausedAfterMicros
-                && world.shard(LOSER).slots().shardOf(slot) == LOSER; passed += 10)
-            world.pass(10);
+        world.pass(pausedAfterMicros);
         port.pause();
-        loser.loseAllBut(surviving);
-        mend();
+        if (world.shard(THIRD).milestones().handovers().isEmpty()) {
+            loser.loseAllBut(surviving);
+            mend();
+        } else {
+            assertDeclined(loser.copy(surviving), "lacks the handover");
+        }
         port.resume();
         world.pass(SECOND);
         assertThat(world.await(Janitor.unmended(gateway, world.shards.size(), false))).isEmpty();
