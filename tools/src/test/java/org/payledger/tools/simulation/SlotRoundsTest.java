@@ -7,9 +7,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.server.cluster.SlotMove;
 import org.payledger.server.host.ShardHost;
 import org.payledger.tools.chaos.history.Operation.OpenAccount;
 import org.payledger.tools.chaos.history.Operation.Pay;
@@ -52,6 +54,21 @@ final class SlotRoundsTest {
             }
             assertThat(payments).allMatch(payment -> script.callers.await(payment).succeeded());
             assertThat(script.balance("shop")).isEqualTo(PAYERS);
+        }
+    }
+
+    /** Shard 1 gives to the first two new shards, and shard 0 to the last two. */
+    @Test
+    void aSourceDoesNotWaitUntilTheTargetsBeforeItsOwnAreFull() {
+        try (var script = new Script(1, Plan.calm(3, 3, 2))) {
+            Cluster cluster = script.cluster;
+            script.change(0, map -> map.withShards(6));
+            for (int looks = 0; cluster.map().slots().shards() < 6; looks++) {
+                assertThat(looks).as("looks for the last shard's first slots").isLessThan(30_000);
+                cluster.scheduler.runFor(Duration.ofMillis(1));
+            }
+            assertThat(SlotMove.counts(cluster.map().slots(), 6)[3]).isLessThan(SlotMap.SLOTS / 6);
+            script.awaitWell();
         }
     }
 

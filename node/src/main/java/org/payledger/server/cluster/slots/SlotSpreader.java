@@ -35,8 +35,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class SlotSpreader {
     private static final Logger LOG = LoggerFactory.getLogger(SlotSpreader.class);
-    /** All their keys pass through this node. */
-    private static final int MOST_MOVES = 64;
     /** A target must go on serving, and the pauses of its moves share its time. */
     private static final int MOST_TO_ONE_TARGET = 8;
     /** How soon a move begins that no other's end has made due. */
@@ -46,6 +44,7 @@ public final class SlotSpreader {
     private final BackgroundGateway gateway;
     private final BooleanSupplier leads;
     private final RollCall rollCall;
+    private final MoveCount count = new MoveCount();
     private final Map<Integer, MoveSize> sizesByTarget = new HashMap<>();
     /** By source, the moves that are under way. */
     private final Map<Integer, SlotMove> running = new HashMap<>();
@@ -100,7 +99,7 @@ public final class SlotSpreader {
                 : Stream.empty();
         List<SlotMove> moves = new ArrayList<>();
         for (SlotMove move : Stream.concat(Stream.ofNullable(map.moving()), others).toList()) {
-            boolean hasRoom = running.size() + moves.size() < MOST_MOVES
+            boolean hasRoom = running.size() + moves.size() < count.most()
                     && arriving[move.target()] < MOST_TO_ONE_TARGET;
             if (!hasRoom || !busy.add(map.slots().shardOf(move.from()))) continue;
             arriving[move.target()]++;
@@ -121,6 +120,7 @@ public final class SlotSpreader {
                     LOG.info("Moved {} slots to shard {}; they paused for {} ms and {} rows", move.to() - move.from(),
                             move.target(), pause.micros() / 1000, pause.rows());
                     sizesByTarget.computeIfAbsent(move.target(), _ -> new MoveSize()).note(move, pause);
+                    count.note(pause, running.size() + 1);
                     ended.put(source, move);
                     nextEnd.complete(null);
                 });
