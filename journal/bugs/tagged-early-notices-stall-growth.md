@@ -25,5 +25,4 @@ on any notice whose slot it does not own.
 
 **A further attempt** left the notices behind, for the janitor to pass on. The pause was then short, but a payment of 100
 on the new shard showed all of it as available, though a refund of 40 had been acknowledged. So they would have to be
-copied before the pause, with the target keeping them until the slots arrive, which is untried.
-`MovePauseTest.aSlotsOwnPauseDoesNotGrowWithItsWaitingNotices` is expected to fail.
+copied before the pause, with the target keeping them until the slots arrive. [Cluster version 9 does that](pause-grows-with-waiting-notices.md).
