@@ -11,7 +11,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.gateway.accounts.PrerequisiteFetcher;
 import org.payledger.ledger.gateway.calls.Futures;
-import org.payledger.ledger.gateway.recovery.ChargeAdapter;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Case;
