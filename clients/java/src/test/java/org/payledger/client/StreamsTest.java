@@ -243,7 +243,7 @@ class StreamsTest {
         LedgerClient busy = LedgerClient.builder(List.of(nodes.get(0).url()), "secret")
                 .attemptTimeout(Duration.ofMinutes(10)).timeout(Duration.ofMinutes(10)).build();
         nameGateways(1, 1, 2);
-        nodes.forEach(node -> node.routes += ",\"nodes\":19");
+        nodes.forEach(node -> node.routes = node.routes.replace("\"version\"", "\"nodes\":19,\"version\""));
         transferUntil(busy, () -> nodes.get(0).lines.isEmpty());
         nodes.forEach(node -> node.script = line -> key(line).startsWith("stalled") ? null : applied(key(line)));
         var stalled = IntStream.range(0, 4_500).mapToObj(i -> busy.transfer("stalled" + i, TRANSFER)).toList();
