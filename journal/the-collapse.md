@@ -35,6 +35,9 @@ then costs it 7 µs. The figures are the **simulated** seconds until the backlog
 So the queue and the bound on hedges each matter by themselves. The last two ranges cover no change. They stay because each has a test that shows work being thrown away without it. This model charges for a read when it
 arrives, so it says nothing of the leader's line or of the lease.
 
+At 7181bdae, with other changes merged, five seeds at 7 µs cleared after 16, 10, 36, 11 and 44 s. **So one of five misses the goal.** The test has the first. Giving places back shard by shard is not the cause, since without it
+they took 10, 9, 36, 10 and 41 s. With at most 128 places for a shard, and not 256, they took 29, 18, 10, 11 and 11 s. Those ranges overlap, so the bound stayed. Why some seeds are slow was not traced.
+
 ## On real processes
 
 [`collapse.sh`](trials/the-collapse/collapse.sh) ran on the benchmark machine, two clusters at a time. Each had 24 nodes on 12 cores, 6 shards, 5,000 merchants and the mix through the Java client. A [patch](trials/the-collapse/probes.patch)
@@ -52,7 +55,7 @@ The lease refused 9,600 payments a second in the worst ten seconds before. After
 
 For a partition, all nodes were stopped for 25 s at 5,000 a second, once for each row. Each cleared within about 10 s. The longest wait of any call was 28.4 s before, 28.0 with the nodes changed, and 27.7 on the gateways.
 
-These are one or two runs of each, and not three. A first pair, on 48 nodes with only the changes to wide reads, halved the requests that were given up, from 108,860 to 50,098. That pair is how the lease was found.
+These are one or two runs of each, and not three. They were made before places were given back shard by shard. A first pair, on 48 nodes with only the changes to wide reads, halved the requests that were given up, from 108,860 to 50,098. That pair is how the lease was found.
 
 ## The client
 
