@@ -38,4 +38,4 @@ over 12 s, and half of the payments were slow. Without the rule it is replaced a
 A leader also counted a pause of any length as a false alarm, since its clock stands still meanwhile.
 
 That breaks a promise under one machine's fault, to gain a tenth under overload. So the timeout is fixed again, and the elections are a known issue. The next try should end the silence and not bear it:
-find the long turn or queue, or send heartbeats past it.
+find the long turn or queue, or send heartbeats past it. [That was done later](starting-and-returning.md#heartbeats-in-a-long-turn).

@@ -36,6 +36,7 @@ checkpoint must write it. The index is an extendible hash table, so growing move
 
 **A replica loads its tables before it starts.** Loading in the background would bring a cold replica into elections, and it would serve slowly until done.
 The price is paid when all replicas start together: 15 million accounts take 9.7 s on one core of the large machine (14.8 s before the index was filled 64 rows at a time; one run each).
+[Large tables now load in the background](starting-and-returning.md#accounts-load-in-the-background).
 
 ## What each change gave
 

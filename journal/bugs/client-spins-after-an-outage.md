@@ -1,0 +1,14 @@
+# The Java client could stop for good after an outage
+
+**Who found it.** A developer (a model), while killing all nodes under load.
+
+**How it showed.** In three of about twenty restarts, the client got a few answers and then none. Every later call ended at its deadline, while the nodes were healthy and idle. No answer was wrong. Release 0.8.0 has the same code.
+
+**Cause.** A node that has just started may pass its health check and still refuse a stream. The client then sends its backlog without one. A look-up that is sent so first tries to join a stream, and was put back, since the backlog was not empty.
+It was the oldest call again, so the thread went round for ever. That thread is the one that opens streams.
+
+**Fix.** With no stream and no outage, a call is never put in the backlog.
+
+**Test.** `RefusedStreamsTest`.
+
+**What it cost.** A call that joins a backlog first chooses a stream, which reads a few fields.
