@@ -1,15 +1,20 @@
 package org.payledger.tools.simulation;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.PayoutTerms;
+import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.host.log.ClusterVersions;
+import org.payledger.testkit.KnownIssue;
 
 /** A shop with a delay of two days has just sold, and the clocks are three days later. */
 final class LeapsAndRestartsTest extends LedgerTimeScript {
@@ -58,8 +63,34 @@ final class LeapsAndRestartsTest extends LedgerTimeScript {
         assertThat(delayedOnceConfirmed(started(cluster))).isZero();
     }
 
+    @Test
+    @KnownIssue(symptom = "still withheld")
+    void soItDoesThoughTheUpgradeIsFinalizedBeforeTheDateIsConfirmed() {
+        assertAStopCountsAcross(sold(Plan.beforeFinalizing()),
+                map -> map.atClusterVersion(ClusterVersions.THIS_RELEASE.newest()));
+    }
+
+    @Test
+    @KnownIssue(symptom = "still withheld")
+    void soItDoesThoughShardsAreAddedBeforeTheDateIsConfirmed() {
+        assertAStopCountsAcross(sold(), map -> map.withShards(8));
+    }
+
+    private static void assertAStopCountsAcross(Cluster cluster, UnaryOperator<ClusterMap> change) {
+        cluster.ids().forEach(id -> cluster.machine(id).losePower());
+        cluster.scheduler.runFor(LEAP);
+        started(cluster).scheduler.runFor(Duration.ofSeconds(3));
+        cluster.demand("the change", requireNonNull(cluster.up(0)).change(change)::isDone);
+        cluster.demand("a cluster that is well", cluster::isWell);
+        assertThat(delayedOnceConfirmed(cluster)).as("still withheld").isZero();
+    }
+
     private Cluster sold() {
-        Cluster cluster = started(Plan.calm());
+        return sold(Plan.calm());
+    }
+
+    private Cluster sold(Plan plan) {
+        Cluster cluster = started(plan);
         openAccounts(cluster);
         assertApplied(cluster, "terms", new Operation.SetTerms("shop", new PayoutTerms(2, 0, 0), Metadata.NONE));
         assertApplied(cluster, "sale", captureOf(cluster, "hold", 60));
