@@ -28,3 +28,6 @@ That was not enough: a leader asked only the former replicas that had just offer
 
 **And one of that fix.** Replacing one dead node during an outage then took the hour too, although two replicas had kept the log. Six cases of `UnrecordedArchiveTest` showed it. We first let the hour pass in their set-up, which
 changed their scene, and was the wrong cure. Now each replica reports whether its log reaches back to the archive's end, and a silent node is not waited for if every shard has one that does.
+
+**A node that restarts** reported no replica until it had listed its disk, and was removed for that. A third tester, a model, showed it on slow disks. An empty report now counts as silence does, so there is one rule
+(`ArchiveIdentityTest.norDoNodesThatRestartAndAreSlowToFindTheirFiles`). A drain then ends up to two seconds later, and waits while any shard is down.

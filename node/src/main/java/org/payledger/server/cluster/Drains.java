@@ -17,9 +17,9 @@ import org.payledger.consensus.ReplicaStatus.Phase;
 
 /**
  * Ends the drains of a cluster with an archive, on the leader of shard 0. A node that has left its shards may alone have log that the
- * archive lacks, and its operator switches it off once it is removed. So it is removed only when it has deleted its
- * {@link Leftovers}. One that cannot say so may come back, and stays until the archive has passed the time at which it left or present
- * replicas have the log, or for as long as it would keep them. It belongs to the cluster's loop.
+ * archive lacks, and its operator switches it off once it is removed. So it stays while it runs any
+ * {@link Leftovers}. One that reports none may only be down, or have yet to open them. It stays until the archive has passed the time at which
+ * it left or present replicas have the log, or for as long as it would keep them. It belongs to the cluster's loop.
  */
 public final class Drains {
     public static final Duration PERIOD = Duration.ofMillis(250);
@@ -47,36 +47,30 @@ public final class Drains {
         List<Integer> relieved = node.map().relieved();
         left.keySet().retainAll(relieved);
         if (relieved.isEmpty() || !leads.getAsBoolean() || node.maps().isRegisterOverruled()) return DONE;
-        return census.survey(relieved).thenComposeAsync(reports -> {
-            List<Integer> empty = reports.stream().filter(report -> report.replicas().isEmpty()).map(NodeReport::node)
-                    .toList();
-            List<Integer> down = relieved.stream()
-                    .filter(id -> reports.stream().noneMatch(report -> report.node() == id && !hasHalted(report)))
-                    .toList();
-            return remove(empty).thenComposeAsync(_ -> removeIfNeedless(down, census), node.loop());
-        }, node.loop());
+        return census.survey(relieved).thenComposeAsync(reports -> removeIfNeedless(relieved.stream()
+                .filter(id -> reports.stream().noneMatch(report -> report.node() == id && runsAReplica(report)))
+                .toList(), census), node.loop());
     }
 
-    /** As on a hung disk. It will delete nothing. */
-    private static boolean hasHalted(NodeReport report) {
-        return !report.replicas().isEmpty()
-                && report.replicas().stream().allMatch(replica -> replica.phase() == Phase.HALTED);
+    /** One that has halted, as on a hung disk, will never be deleted. */
+    private static boolean runsAReplica(NodeReport report) {
+        return report.replicas().stream().anyMatch(replica -> replica.phase() != Phase.HALTED);
     }
 
-    private CompletableFuture<Void> removeIfNeedless(List<Integer> down, Census census) {
+    private CompletableFuture<Void> removeIfNeedless(List<Integer> idle, Census census) {
         long now = node.loop().nanoTime();
-        if (down.isEmpty() || now - askNanos < 0) return DONE;
+        if (idle.isEmpty() || now - askNanos < 0) return DONE;
         askNanos = now + ARCHIVE_PERIOD_NANOS;
         ClusterMap map = node.map();
-        if (map.archive() == null) return remove(down);
-        CompletableFuture<Void> noted = left.keySet().containsAll(down)
+        if (map.archive() == null) return remove(idle);
+        CompletableFuture<Void> noted = left.keySet().containsAll(idle)
                 ? DONE
                 : ledgerTime.get().thenAcceptAsync(
-                        micros -> down.forEach(id -> left.putIfAbsent(id, new Left(micros, now))), node.loop());
+                        micros -> idle.forEach(id -> left.putIfAbsent(id, new Left(micros, now))), node.loop());
         List<Integer> holders = map.placements().stream().flatMap(Placement::involved).distinct().toList();
         return noted.thenCompose(_ -> census.survey(holders)).thenComposeAsync(reports -> {
             long archived = archivedUntil(map, reports);
-            return remove(down.stream().filter(id -> {
+            return remove(idle.stream().filter(id -> {
                 Left seen = requireNonNull(left.get(id));
                 return seen.micros <= archived || now - seen.nanos > Leftovers.LONGEST_OFFER_NANOS;
             }).toList());

@@ -18,6 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.server.api.TestProcessor;
+import org.payledger.testkit.KnownIssue;
 import tools.jackson.databind.JsonNode;
 
 /** Charges that notifications call by other names than their labels, or than each other. */
@@ -92,6 +93,17 @@ class StripeLeadsTest extends StripeScript {
         sale.refund(500);
         rig.push();
         assertThat(rig.exceptionKinds()).containsExactly("contradiction");
+    }
+
+    @Test
+    @KnownIssue(symptom = "one charge for two payments")
+    void soIsOneWhosePaymentsBothComeAfterTheChargesLastEvent() {
+        Sale sale = rig.sale("labelled", 5_000).pay();
+        rig.push();
+        notifyKey("other", sale);
+        rig.payByCard("labelled", 5_000);
+        rig.payByCard("other", 5_000);
+        assertThat(rig.exceptionKinds()).as("one charge for two payments").contains("contradiction");
     }
 
     /** Labels a charge with the key of a capture, after a notification has named the key of its hold. */

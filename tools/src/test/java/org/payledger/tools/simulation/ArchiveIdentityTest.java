@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -98,6 +99,16 @@ final class ArchiveIdentityTest {
         archive.cluster.demand("the end of the drains", () -> removedNodes().size() == 3);
         removedNodes().stream().filter(id -> archive.cluster.up(id) != null).forEach(script::kill);
         assertCaughtUpWith(during);
+    }
+
+    @Test
+    void norDoNodesThatRestartAndAreSlowToFindTheirFiles() {
+        moveTheShardDuringAnOutage();
+        script.kill(0, 1, 2);
+        IntStream.range(0, 3).forEach(id -> archive.cluster.machine(id).setDiskDelay(Duration.ofMillis(500)));
+        IntStream.range(0, 3).forEach(script::start);
+        script.runFor(30);
+        assertThat(removedNodes()).isEmpty();
     }
 
     @Test

@@ -9,11 +9,11 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.PayoutTerms;
 import org.payledger.server.cluster.ClusterMap;
-import org.payledger.server.host.log.ClusterVersions;
 import org.payledger.testkit.KnownIssue;
 
 /** A shop with a delay of two days has just sold, and the clocks are three days later. */
@@ -66,8 +66,9 @@ final class LeapsAndRestartsTest extends LedgerTimeScript {
     @Test
     @KnownIssue(symptom = "still withheld")
     void soItDoesThoughTheUpgradeIsFinalizedBeforeTheDateIsConfirmed() {
-        assertAStopCountsAcross(sold(Plan.beforeFinalizing()),
-                map -> map.atClusterVersion(ClusterVersions.THIS_RELEASE.newest()));
+        Cluster cluster = started(Plan.beforeFinalizing());
+        change(cluster, map -> map.atClusterVersion(Gateway.VERSION_8));
+        assertAStopCountsAcross(sold(cluster), map -> map.atClusterVersion(Gateway.VERSION_9));
     }
 
     @Test
@@ -80,17 +81,21 @@ final class LeapsAndRestartsTest extends LedgerTimeScript {
         cluster.ids().forEach(id -> cluster.machine(id).losePower());
         cluster.scheduler.runFor(LEAP);
         started(cluster).scheduler.runFor(Duration.ofSeconds(3));
-        cluster.demand("the change", requireNonNull(cluster.up(0)).change(change)::isDone);
-        cluster.demand("a cluster that is well", cluster::isWell);
+        change(cluster, change);
         assertThat(delayedOnceConfirmed(cluster)).as("still withheld").isZero();
     }
 
-    private Cluster sold() {
-        return sold(Plan.calm());
+    private static void change(Cluster cluster, UnaryOperator<ClusterMap> change) {
+        cluster.demand("the change", requireNonNull(cluster.up(0)).change(change)::isDone);
+        cluster.scheduler.runFor(Duration.ofSeconds(3));
+        cluster.demand("a cluster that is well", cluster::isWell);
     }
 
-    private Cluster sold(Plan plan) {
-        Cluster cluster = started(plan);
+    private Cluster sold() {
+        return sold(started(Plan.calm()));
+    }
+
+    private static Cluster sold(Cluster cluster) {
         openAccounts(cluster);
         assertApplied(cluster, "terms", new Operation.SetTerms("shop", new PayoutTerms(2, 0, 0), Metadata.NONE));
         assertApplied(cluster, "sale", captureOf(cluster, "hold", 60));
