@@ -31,8 +31,11 @@ final class MoveSize {
     void note(SlotMove move, Pause pause) {
         int slots = move.to() - move.from();
         mostSlots = Math.min(4 * slots, MAX_SLOTS);
-        // The slots were there already, as many may be after a restore, so this says nothing of their rows.
-        if (pause.rows() == 0 && pause.micros() == 0) return;
+        // The slots were there already, as many may be after a restore, but the next ones may be full.
+        if (pause.rows() == 0 && pause.micros() == 0) {
+            rowsPerSlot /= 2;
+            return;
+        }
         shortestMicros = Math.min(shortestMicros, pause.micros());
         long allowed = Math.min(ROWS_MICROS, PAUSE_MICROS - shortestMicros);
         long inTime = pause.rows() * allowed / Math.max(1, pause.micros() - shortestMicros);

@@ -32,14 +32,20 @@ class MoveSizeTest {
     }
 
     @Test
-    void aMoveThatAnotherDriverMadeChangesNothing() {
+    void aMoveThatAnotherDriverMadeOnlyDoublesTheNext() {
         int slots = settle(200, 190_000, 40);
         size.note(new SlotMove(0, slots, 3), new Pause(0, 0));
-        assertThat(size.slots()).isEqualTo(slots);
+        assertThat(size.slots()).isBetween(slots, 2 * slots + 1);
     }
 
     @Test
     void slotsThatAreThereAlreadyAreNotedInBulk() {
+        assertThat(settle(0, 0, 0)).isEqualTo(256);
+    }
+
+    @Test
+    void soAreTheyAfterANewLeaderHasFinishedALargerMoveThanItAskedFor() {
+        size.note(new SlotMove(0, 1, 3), new Pause(217, 1_146_000));
         assertThat(settle(0, 0, 0)).isEqualTo(256);
     }
 
