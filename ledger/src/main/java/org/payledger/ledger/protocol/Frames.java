@@ -71,12 +71,16 @@ public final class Frames {
                 && Byte.toUnsignedInt(frame[HEADER_BYTES]) == GET_REGISTER;
     }
 
-    /** Whether a frame of queries has a part of a sweep, which finishes reads that have been admitted. It decodes the frame. */
+    /** Whether a frame of queries has a part of a sweep or of a gather, which finish admitted work. It decodes the frame. */
     public static boolean hasSweep(byte[] frame) {
         try {
             Decoder in = new Decoder(frame);
             for (open(in); in.hasMore();) {
-                if (QUERIES.read(in) instanceof Query.SharesOf) return true;
+                Query query = QUERIES.read(in);
+                if (query instanceof Query.SharesOf || query instanceof Query.PartOf
+                        || query instanceof Query.HomeAndSales
+                        || query instanceof Query.PartAndSales || (query instanceof Query.HomeOf && query.asOf() == 0))
+                    return true;
             }
             return false;
         } catch (MalformedException _) {

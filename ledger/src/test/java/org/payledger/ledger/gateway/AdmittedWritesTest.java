@@ -16,6 +16,7 @@ import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Operation;
+import org.payledger.ledger.model.Refusal;
 
 /** A write asks its shards for room before it changes anything, and gives that back however it ends. */
 final class AdmittedWritesTest extends LedgerScript {
@@ -26,6 +27,7 @@ final class AdmittedWritesTest extends LedgerScript {
     private final List<Applicant> waiting = new ArrayList<>();
     private final Applicant.Ticket ticket = answered -> events.add(answered ? "answered" : "failed");
     private boolean hasRoom = true;
+    private boolean shedsReads;
     private int silentShard = -1;
 
     private final Gateway node = new Gateway(new ShardPort() {
@@ -39,10 +41,15 @@ final class AdmittedWritesTest extends LedgerScript {
 
         @Override
         public CompletableFuture<byte[]> send(int shard, Access access, byte[] frame) {
-            if (shard != silentShard) return port.send(shard, access, frame);
+            if (shard != silentShard && !(shedsReads && access == Access.READ)) return port.send(shard, access, frame);
             var reply = new CompletableFuture<byte[]>();
             port.after(1, () -> reply.completeExceptionally(Unavailable.ofSilent(shard)));
             return reply;
+        }
+
+        @Override
+        public CompletableFuture<byte[]> sendToFinish(int shard, byte[] queries) {
+            return port.send(shard, Access.READ, queries);
         }
 
         @Override
@@ -89,6 +96,14 @@ final class AdmittedWritesTest extends LedgerScript {
         silentShard = 0;
         assertThatThrownBy(() -> world.await(node.submit(keyOn(1), operation))).isInstanceOf(Unavailable.class);
         assertThat(events).startsWith("1 and 0", "failed");
+    }
+
+    @Test
+    void aDebitThatGathersIsDecidedThoughPlainReadsFail() {
+        applied(operation);
+        shedsReads = true;
+        assertThat(reason(world.await(node.submit(keyOn(3), transfer(on(2, "merchant"), "funding:USD", 91)))))
+                .isEqualTo(Refusal.Reason.INSUFFICIENT_FUNDS);
     }
 
     @Test

@@ -169,6 +169,13 @@ class ShardHostTest {
     }
 
     @Test
+    void soIsTheReadingOfADebitThatGathers() {
+        List<byte[]> reads = new ArrayList<>(Collections.nCopies(1000, frame(Frames.QUERIES, new Query.Status())));
+        reads.add(frame(Frames.QUERIES, new Query.HomeAndSales("shop")));
+        assertThat(readBesideWrites(Duration.ofMillis(1800), 1, reads).getLast()).isInstanceOf(Reply.class);
+    }
+
+    @Test
     void readsKeepTheirShareOfALeaderWhoseEntriesTakeLong() {
         readingTime = Duration.ofNanos(250_000);
         List<byte[]> reads = Collections.nCopies(200, frame(Frames.QUERIES, new Query.Status()));

@@ -216,7 +216,7 @@ final class Gathers {
                 return completedFuture(new Gathered(evidence));
             // Parts that gave all that was asked may have more, which is needed if a rival spends this first.
             boolean swept = round.sweeps && yields.collected.compareTo(round.missing) < 0;
-            return spans.read(round.home.id()).thenApply(second -> {
+            return spans.readToFinish(round.home.id()).thenApply(second -> {
                 evidence.add(new Evidence.Bound(round.home.id(), second.orElseThrow().spendableAtMost(first)));
                 return new Gathered(evidence, parts.get().stream().map(Reply.Part::doubted).filter(Objects::nonNull)
                         .reduce(Exact.ZERO, Exact::add), swept ? first : null);

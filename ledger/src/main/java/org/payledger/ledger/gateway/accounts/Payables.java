@@ -14,6 +14,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Exact;
+import org.payledger.ledger.gateway.accounts.SubAccountReads.Reader;
 import org.payledger.ledger.gateway.calls.Calls;
 import org.payledger.ledger.gateway.calls.Futures;
 import org.payledger.ledger.gateway.calls.Patience;
@@ -73,9 +74,10 @@ public final class Payables {
     }
 
     private CompletableFuture<Optional<Payable>> payable(String id, int reads) {
-        return read(id).thenCompose(found -> found.isEmpty() || found.get().span().coherent()
-                ? completedFuture(found.map(Payables::payableOf))
-                : spans.beforeRereading(reads).thenCompose(_ -> payable(id, reads + 1)));
+        return read(id, calls::read, (shard, query) -> Patience.read(calls, shard, query))
+                .thenCompose(found -> found.isEmpty() || found.get().span().coherent()
+                        ? completedFuture(found.map(Payables::payableOf))
+                        : spans.beforeRereading(reads).thenCompose(_ -> payable(id, reads + 1)));
     }
 
     private static Payable payableOf(Reading reading) {
@@ -114,7 +116,7 @@ public final class Payables {
                     evidence.add(new Evidence.Sold(id, home.shard(), home.counters().era(), window, salesOf(parts),
                             first.parts().stream().map(part -> new Evidence.Sold.Part(part.link().shard(),
                                     part.counters(), part.sums().earned())).toList()));
-                    return read(id).thenCompose(second -> {
+                    return read(id, spans::readToFinish, spans::readToFinish).thenCompose(second -> {
                         SalesWindow now = second.map(reading -> reading.home.window()).orElse(window);
                         if (window.extra() == null && now.extra() != null)
                             return sweep(home, now, granted, rank, since);
@@ -130,21 +132,21 @@ public final class Payables {
     }
 
     CompletableFuture<HomeView> home(String id) {
-        return readHome(id).thenApply(reply -> {
+        return readHome(id, spans::readToFinish).thenApply(reply -> {
             if (reply instanceof Reply.HomeAndSales home) return home.view();
             throw new Unavailable("the home of " + id + " cannot be read now", false);
         });
     }
 
-    private CompletableFuture<Reply> readHome(String id) {
-        return calls.atOwner(SlotMap.slotOf(id), shard -> calls.read(shard, new Query.HomeAndSales(id)));
+    private CompletableFuture<Reply> readHome(String id, Reader reader) {
+        return calls.atOwner(SlotMap.slotOf(id), shard -> reader.read(shard, new Query.HomeAndSales(id)));
     }
 
-    private CompletableFuture<Optional<Reading>> read(String id) {
-        return readHome(id)
+    private CompletableFuture<Optional<Reading>> read(String id, Reader ofHome, Reader ofPart) {
+        return readHome(id, ofHome)
                 .thenCompose(reply -> reply instanceof Reply.HomeAndSales home
                         ? visit(home.view(), home.window(),
-                                link -> Patience.read(calls, link.shard(), new Query.PartAndSales(id, home.window())))
+                                link -> ofPart.read(link.shard(), new Query.PartAndSales(id, home.window())))
                                 .thenApply(parts -> Optional.of(new Reading(home, parts)))
                         : completedFuture(Optional.empty()));
     }

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import org.payledger.codec.Exact;
 import org.payledger.ledger.gateway.calls.Calls;
 import org.payledger.ledger.gateway.calls.Futures;
@@ -27,6 +26,11 @@ import org.payledger.ledger.protocol.Sums;
 public final class SubAccountReads {
     private static final int MAX_READS = 20;
 
+    /** A way to ask a shard. */
+    interface Reader {
+        CompletableFuture<Reply> read(int shard, Query query);
+    }
+
     private final Calls calls;
 
     public SubAccountReads(Calls calls) {
@@ -40,11 +44,24 @@ public final class SubAccountReads {
 
     /** Reads a built-in account that has never been used as an empty one. */
     public CompletableFuture<Optional<SubAccountsView>> read(String id) {
+        return read(id, calls::read, (shard, query) -> Patience.read(calls, shard, query));
+    }
+
+    /** For a write that has been admitted. */
+    CompletableFuture<Optional<SubAccountsView>> readToFinish(String id) {
+        return read(id, this::readToFinish, this::readToFinish);
+    }
+
+    CompletableFuture<Reply> readToFinish(int shard, Query query) {
+        return Patience.with(calls, () -> calls.readToFinish(shard, query));
+    }
+
+    private CompletableFuture<Optional<SubAccountsView>> read(String id, Reader ofHome, Reader ofPart) {
         Query query = new Query.PartOf(id);
-        return home(id, 0).thenCompose(home -> home.isEmpty()
+        return home(id, 0, ofHome).thenCompose(home -> home.isEmpty()
                 ? completedFuture(Optional.empty())
                 : Futures.all(home.get().activeLinks(),
-                        link -> Patience.read(calls, link.shard(), query).thenApply(Reply.Part.class::cast))
+                        link -> ofPart.read(link.shard(), query).thenApply(Reply.Part.class::cast))
                         .thenApply(parts -> Optional.of(SubAccountsView.of(home.get(), parts))));
     }
 
@@ -54,12 +71,11 @@ public final class SubAccountReads {
 
     /** For a read that has its places in the {@link SweepQueue}. */
     CompletableFuture<Optional<Outline>> outlineToFinish(String id) {
-        return outline(id, (shard, query) -> Patience.with(calls, () -> calls.readToFinish(shard, query)));
+        return outline(id, this::readToFinish);
     }
 
-    private CompletableFuture<Optional<Outline>> outline(String id,
-            BiFunction<Integer, Query, CompletableFuture<Reply>> read) {
-        return calls.atOwner(SlotMap.slotOf(id), shard -> read.apply(shard, new Query.OutlineOf(id)))
+    private CompletableFuture<Optional<Outline>> outline(String id, Reader reader) {
+        return calls.atOwner(SlotMap.slotOf(id), shard -> reader.read(shard, new Query.OutlineOf(id)))
                 .thenCompose(reply -> reply instanceof Reply.Outlined(Outline outline)
                         ? completedFuture(Optional.of(outline))
                         : unused(id, 0).thenApply(home -> home.map(empty -> Outline.of(empty, Exact.ZERO))));
@@ -73,7 +89,11 @@ public final class SubAccountReads {
 
     /** With {@code asOf} 0, the home as it is now. */
     public CompletableFuture<Optional<HomeView>> home(String id, long asOf) {
-        return calls.atOwner(SlotMap.slotOf(id), shard -> calls.read(shard, new Query.HomeOf(id, asOf)))
+        return home(id, asOf, calls::read);
+    }
+
+    private CompletableFuture<Optional<HomeView>> home(String id, long asOf, Reader reader) {
+        return calls.atOwner(SlotMap.slotOf(id), shard -> reader.read(shard, new Query.HomeOf(id, asOf)))
                 .thenCompose(reply -> reply instanceof Reply.OneHome(HomeView view)
                         ? completedFuture(Optional.of(view))
                         : unused(id, asOf));
