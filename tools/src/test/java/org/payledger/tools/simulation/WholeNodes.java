@@ -63,7 +63,7 @@ record WholeNodes(Cluster cluster) implements SimulatedLedger {
                 .mapToLong(shift -> Math.max(0, shift.by().toNanos() / 1000)).sum();
         long truth = ArchiveScript.micros(Machine.START.plusNanos(cluster.scheduler.nowNanos()));
         long slack = UncheckedStop.LONG_LEAP_MICROS;
-        diary().require(cluster.wasRecovered || clocks.leaptSince(0) <= (setAhead == 0 ? 0 : setAhead + slack),
+        diary().require(clocks.leaptSince(0) <= (setAhead == 0 ? 0 : setAhead + slack),
                 "Only clocks that are set ahead make a leap", () -> clocks.leaptSince(0) + " microseconds");
         diary().require(mayLackMonotonicClocks() || clocks.latestWithoutLeaps() <= truth + slack,
                 "Only time that passes ages a sale", () -> clocks.latestWithoutLeaps() - truth + " microseconds ahead");
