@@ -52,7 +52,7 @@ record KnownCharges(BackgroundGateway ledger) {
         // Asked first, so that a key which pays meanwhile is not missed by both.
         List<PaymentName> unpaid = leads.stream().filter(naming::isUnpaidKey).toList();
         List<PaymentName> sales = Stream
-                .concat(leads.stream().flatMap(lead -> naming.openSale(lead).stream()),
+                .concat(leads.stream().flatMap(lead -> naming.saleOfLead(lead).stream()),
                         file.lacksPayment() ? paymentsToldOf(file.id) : Stream.empty())
                 .filter(sale -> isStripesIn(currency, sale))
                 .map(sale -> new PaymentName(ledger.gateway().ids().format(sale.recorded()), false)).distinct()

@@ -367,6 +367,12 @@ final class Naming {
         return sale(resolve(name, Long.MAX_VALUE)).filter(found -> !hasEnded(found));
     }
 
+    /** The same, but not the payment of a key that the charge left before it paid. Any notice by its id would confirm that one. */
+    Optional<Tracked> saleOfLead(PaymentName lead) {
+        return openSale(lead)
+                .filter(found -> !file.moves.former().contains(lead) || !isPayment(found) || hasThisCharge(found));
+    }
+
     /** Whether a name is a key under which notices would wait. */
     boolean isUnpaidKey(PaymentName name) {
         return name.byKey() && ledger.call(gateway -> gateway.findByKey(name.text())).join().isEmpty()

@@ -106,6 +106,23 @@ class StripeLeadsTest extends StripeScript {
         assertThat(rig.exceptionKinds()).as("one charge for two payments").contains("contradiction");
     }
 
+    @ParameterizedTest
+    @CsvSource({"refund, 4500", "dispute, 3000"})
+    void aLossDoesNotConfirmThePaymentOfAKeyThatTheChargeHasLeft(String loss, long left) {
+        Sale sale = rig.sale("old", 5_000).pay();
+        rig.push();
+        notifyKey("old", sale);
+        sale.relabel(Map.of("payledger_key", "new"));
+        rig.push();
+        rig.payByCard("old", 5_000);
+        if (loss.equals("refund")) sale.refund(500);
+        else
+            sale.withdraw(sale.inquire(2_000), "needs_response");
+        rig.push();
+        rig.payByCard("new", 5_000);
+        assertThat(List.of(rig.available("old"), rig.available("new"))).containsExactly(0L, left);
+    }
+
     /** Labels a charge with the key of a capture, after a notification has named the key of its hold. */
     private Sale labelBeforeTheHold() {
         Sale sale = new Sale(rig.account, 5_000, "usd", Map.of()).pay();
