@@ -12,6 +12,6 @@ exactly an entry's `time`, the listing goes on after that entry. A collector wou
 
 Showing the date until a later entry contradicts it was weighed. A collector would have taken the date by then, and an auditor's log should not change.
 
-**Test.** `AdministrativeLogTest.aReaderThatGoesOnFromTheLastTime…`.
+**Test.** `AdministrativeLogTest.aReaderThatGoesOnFromTheLastTime…`, and over HTTP `ActorsTest.theLogsTimesStayInOrder…`. Only the second sees which time is shown.
 
 **Cost.** One more question to each shard, if a listing meets such an entry.

@@ -26,10 +26,14 @@ time ahead by up to a minute.
 any gain of over 0.2% out of its memory of the agreed time, and out of its stopwatch (`Slew`). A slew is then treated like a step: both memories are for the clock that kept still. No message changes.
 `OneWrongClockTest.besideADeadNodeAClockThatSeesItsSlewGivesWay` and `andFreesAHoldOnTime` show it. They run on simulated clocks. No test slews a real kernel's.
 
-Going by the raw clock alone was weighed. A daemon also corrects the crystal's rate, by up to 0.05%, and without that a week's hold would be off by a minute. For the same reason a gentle slew must count as
-right: a daemon that holds back a fast crystal looks exactly like one that drags a good clock behind.
+Going by the raw clock alone was weighed. A daemon also corrects the crystal's rate, by up to 0.05%, and without that a week's hold would be off by a minute. For the same reason a gentle slew counts as
+right: on one machine alone, a daemon that holds back a fast crystal looks exactly like one that drags a good clock behind.
 
-**A slow drift cannot be settled.** That is a bad crystal, or a gentle slew such as ntpd's. Take two runs in which the third node is dead, and no daemon vouches for anything.
+**A gentle slew, such as ntpd's, could be settled, but is not.** We first held that it could not, and a second reader (a model) refuted that. A slew leaves the raw clock alone. If pongs carried that clock, the ratio of the
+two nodes' raw clocks would be what it was before the death, while one node's ratio of monotonic to raw time has changed. That names the node that moved, however gently. A daemon that holds back a fast crystal does not
+mislead this, since it keeps the two dates together, and the question arises only when they part. The harm is seconds, so this was not built.
+
+**A crystal that goes bad cannot be settled.** It changes the rate of every clock on its machine. Take two runs in which the third node is dead, and no daemon vouches for anything.
 
 | | Node 0 | Node 1 |
 |---|---|---|
@@ -43,9 +47,9 @@ in both. But the true date is node 0's in the first, and node 1's in the second.
 |---|---|
 | The rates that were measured while three nodes ran | They help only if the crystal was already bad. The runs above part at the death |
 | The hardware clock | It has a crystal of its own, but reading it needs a privilege, and a virtual machine's is emulated |
-| The dates of clients, or the archive's `Date` header | A cluster need have no archive, and a client must not be able to move ledger time |
+| The dates of clients, or the archive's `Date` header | A cluster need have neither, so no such rule is right in every cluster. Where there is one, it could help: a date that only picks one of two node clocks, which are within a minute, cannot move ledger time beyond them. This was not built |
 | Other nodes of the cluster | A cluster of three has none |
 | The middle of the two | It halves the error, but frees holds early in the second run. The earlier clock frees them late or on time |
 | 503 | It is never wrong, but two ordinary crystals drift a second apart within a day, so one dead node would stop the shard |
 
-So the two known issues stay, for clocks whose machines cannot tell. They ask for the first run's answer, and `besideADeadNodeAClockThatIsSlewedAheadDuringAnOutageFreesNoHoldEarly` for the second's.
+So the two known issues stay, for a bad crystal. A gentle slew has the same effect for now. They ask for the first run's answer, and `besideADeadNodeAClockThatIsSlewedAheadDuringAnOutageFreesNoHoldEarly` for the second's.

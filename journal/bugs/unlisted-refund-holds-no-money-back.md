@@ -19,4 +19,9 @@ behind its events, or an account that was disconnected between the two events of
 | Answer 503 | The money stays just as payable, and nothing is listed |
 | Send the total to the ledger, and count what its refunds do not explain as `pending` | This is the right one, since any notice or request of the refund ends it. But money has never become pending again after a payout could take it. Spending rights, debts, payout terms and the audit all rest on that |
 
+**The fix to try.** A second reader (a model) found the last objection too strong. An open dispute already takes back money that a payout could take, with debts, terms and the audit. So send the total as a fact, and let
+`max(0, total - refunds counted)` join `held` in the payment's formula. That is computed from the payment's own facts, so any notice or request of the refund ends it, with no double count and no new kind of pending money.
+The hard part is a total that includes a failed refund or a release, which `MissingRefunds` already judges. A cheaper stopgap is to set `debits_blocked` automatically, which is the manual's own remedy. Neither has been
+built, so this is open work and no limit.
+
 **Test.** `StripeNotifiedLossesTest.aTotalHoldsBackARefundThatStripesListLacks` is marked as a known issue.

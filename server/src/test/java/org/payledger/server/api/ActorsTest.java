@@ -6,6 +6,7 @@ import static org.payledger.server.api.TestNode.bearer;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -154,6 +155,28 @@ class ActorsTest {
                 .containsExactlyInAnyOrder(describe(log.get(0)), describe(log.get(2)), describe(log.get(5)));
         ledger.down().add(2);
         assertThat(node.get("/v1/admin_log").status()).isEqualTo(503);
+    }
+
+    @Test
+    void theLogsTimesStayInOrderThoughTheClocksWereAYearFast() {
+        Duration year = Duration.ofDays(365);
+        node.withAccounts();
+        String before = newKey().text("id");
+        ledger.stopFor(year);
+        String during = newKey().text("id");
+        ledger.stopFor(year.negated());
+        String after = newKey().text("id");
+
+        List<JsonNode> log = log("");
+        assertThat(log).map(entry -> entry.required("subject").asString()).containsExactly(before, during, after);
+        assertThat(log).map(entry -> instant(entry, "time")).isSorted();
+        assertThat(log).map(entry -> entry.has("clock")).containsExactly(false, true, false);
+        assertThat(instant(log.get(1), "clock")).isAfter(instant(log.get(2), "time").plus(year.minusDays(1)));
+        assertThat(log("&from=" + log.get(1).required("time").asString())).containsExactly(log.get(2));
+    }
+
+    private static Instant instant(JsonNode entry, String field) {
+        return Instant.parse(entry.required(field).asString());
     }
 
     @Test

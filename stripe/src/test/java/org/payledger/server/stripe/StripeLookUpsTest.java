@@ -93,9 +93,10 @@ class StripeLookUpsTest extends StripeScript {
         expect("succeeded 10000", "unfollowed");
     }
 
-    @Test
-    void aChargeIsLookedUpOnlyIfNoEventHasToldOfIt() {
-        rig.account.namesRequests = true;
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aChargeIsLookedUpOnlyIfNoEventHasToldOfIt(boolean namesRequests) {
+        rig.account.namesRequests = namesRequests;
         Sale sale = sale().pay();
         rig.account.take();
         sale.refund(100);
@@ -103,7 +104,9 @@ class StripeLookUpsTest extends StripeScript {
         sale.refund(400);
         rig.push();
         expect("succeeded 9300");
-        assertThat(rig.account.lookUps).containsExactly("/v1/charges/" + sale.charge.getId());
+        String charge = "/v1/charges/" + sale.charge.getId();
+        // Only its API request ties a running total to a refund of the same second. Without one, the list must tell.
+        assertThat(rig.account.lookUps).isEqualTo(namesRequests ? List.of(charge) : List.of(charge, "/v1/refunds"));
     }
 
     @ParameterizedTest
