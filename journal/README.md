@@ -201,3 +201,12 @@ its test. Those that are still open say so.
 | [The cost of 0.9.0](cost-of-0.9.0.md) | What the second fsync costs again |
 | [A checksum for each row](a-checksum-for-each-row.md) | What a sole source checks as it reads, and what that costs |
 | [Replacing a voter](replacing-a-voter.md) | One joint step, and no step that gives a zone a majority |
+| [Landmarks](landmarks.md) | A follower that was far behind counts again only after an entry that it can be checked by |
+| [The collapse](the-collapse.md) | Why reads starved payments after a full stop, and how wide reads now queue |
+| [Bulkheads](bulkheads.md) | A write takes room on its shards before its first step, and the oldest goes first |
+| [Starting and returning](starting-and-returning.md) | Accounts load behind the payments, and a cold node relays nothing |
+| [132 small machines](many-machines.md) | A loss of all power, a zone's return and a growth, beside each goal |
+| [The calm tail](calm-tail.md) | A link writes as its answers come. Loaded hops put 20 ms out of reach |
+| [A pool on small nodes](a-pool-on-small-nodes.md) | No wait was worth taking out, and the low rates are those of cold code |
+| [Fixed costs](fixed-costs.md) | A shard costs about a core from 200 payments a second on |
+| [Faster growth](faster-growth.md) | No source waits for another, and waiting notices are copied before the pause |
