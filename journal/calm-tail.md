@@ -66,7 +66,29 @@ Each is compared with the rule that it was added to, in the same load. The figur
 
 ## Results
 
-PAIRS
+`machines.sh load` ran the peak with 60 million accounts, the flash sale and 100 s of warm-up, on another 24 machines, with 0.8.0 and d71ff35d in turn. A bare round trip took 1.4 ms and an fsync 0.5.
+Every answer and final balance was right. The second pair, and 0.8.0's third run, ran while 135 more machines were started and loaded on the same hosts' network.
+
+| | 0.8.0 | Now | Goal |
+|---|---|---|---|
+| p50, ms | 50 / 53 / 40 | 44 / 50 / 40 | 20: missed |
+| p99, ms | 143 / 715 / 198 | 141 / 281 / 140 | 50, and half of 0.8.0's: missed |
+| The host's share of the median machine, % | 5 / 4 / 3 | 3 / 4 / 2 | |
+| Of the worst | 19 / 35 / 17 | 32 / 41 / 38 | |
+
+**The ranges overlap, so this shows no gain over 0.8.0.** The trials' base had [the second fsync](cost-of-0.9.0.md), which 0.8.0 often skips, so the change may only have paid for that. And the trials kept each leader where it was, while here
+the lead changed 40 to 110 times in a run. These are the shares of the last pair's measured minute, in percent, with 0.8.0's in brackets. The machines are grouped by their traffic.
+
+| | Gateway nodes | Leaders | Other followers |
+|---|---|---|---|
+| The node's loop | 28 (27) | 20 (20) | 13 (16) |
+| The rest of the node | 10 (8) | 13 (10) | 11 (18) |
+| Outside the node: the tunnel, and the kernel's work for fsyncs | 26 (30) | 23 (28) | 17 (24) |
+| Waiting for the disk or the host | 5 (6) | 4 (4) | 12 (10) |
+| Idle | 26 (26) | 39 (37) | 48 (33) |
+| Packets a second, in and out | 2,650 (3,070) | 2,600 (3,270) | 740 (950) |
+
+In that run a payment took 40 ms at the median, 76 at 90% and 140 at 99%. A notification took 21, 47 and 105, and a merchant's read 51, 98 and 176.
 
 ## What stands in the way
 

@@ -31,3 +31,4 @@ changed their scene, and was the wrong cure. Now each replica reports whether it
 
 **A node that restarts** reported no replica until it had listed its disk, and was removed for that. A third tester, a model, showed it on slow disks. An empty report now counts as silence does, so there is one rule
 (`ArchiveIdentityTest.norDoNodesThatRestartAndAreSlowToFindTheirFiles`). A drain then ends up to two seconds later, and waits while any shard is down.
+By reading, a node that is up can now wait for two hours in an outage, since the second begins only when it has deleted its replicas. The leader should note the time when the node leaves its shards.
