@@ -97,6 +97,23 @@ That bears out [the earlier finding](warming-up.md#the-compilers-limits): a quar
 In single runs of the mix, nothing stood out from delaying the profiled tier, lower thresholds or no uncommon traps. With only the quick compiler, the loop needed more CPU than its neighbours' after 20 s.
 Little is compiled twice: 3,205 optimizing compilations were of 2,999 methods.
 
+## Against 0.8.0
+
+Release 0.8.0 (d06c86ca) then took turns with 04455443, which has the new admission and pacing, on the benchmark machine. Each run had `RATE=180000 TRIES=1 HOLD_SECONDS=30 performance.sh client-held`, and then the pool on new nodes.
+Every answer and final balance was right.
+
+| | 0.8.0 | 04455443 |
+|---|---|---|
+| The pool's first 42 s, payments a second | 8,018 / 8,313 / 7,541 | 8,330 / 6,622 / 7,867 |
+| The last 14 s of those | 10,442 / 11,322 / 10,406 | 10,960 / 8,523 / 10,799 |
+| Three large nodes at 180,000 a second: p50, ms | 32 / 25 / 31 | 26 / 22 / 23 |
+| p99, ms | 2,744 / 67 / 716 | 521 / 48 / 55 |
+| Resent requests | 0 / 0 / 2,715 | 15,096 / 0 / 0 |
+| The nodes' CPU for a payment, µs | 83 / 83 / 80 | 84 / 81 / 82 |
+| Seconds for which the cores waited for their host, in both drills | 42 / 20 / 33 | 12 / 3 / 5 |
+
+The pool's ranges overlap, and both builds were about a quarter slower than in the sitting above. The large nodes show no loss. They show no gain either, since the host took more from every run of 0.8.0.
+
 ## What stands in the way
 
 - **A warm pool meets two limits at once.** A step takes one and a half entries' time, and half of that time is two fsyncs. But quicker entries are smaller, and each costs its leader a packet to and from most nodes.
