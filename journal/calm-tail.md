@@ -110,3 +110,4 @@ In that run a payment took 40 ms at the median, 76 at 90% and 140 at 99%. A noti
 2. After all 24 machines lose power at the peak, with 60 million accounts, when do they answer now, and when is the backlog clear? Only separate machines lose unsynced writes and their page caches.
 3. How do this code and 0.8.0 compare at the target size, in three alternating pairs, and where does the time go now?
 4. Do 132 machines with 32 shards come back from a loss of all power, and what do a zone's return and a growth cost them now? Routing changes just below that size, and the collapse was seen only there.
+5. Does the 24 machines' backlog clear sooner, now that no shard is handed to a node that is still loading?

@@ -28,6 +28,19 @@ whose hosts took more,** so only the large differences count.
 From 12 to 45 s, the median machine was 87% busy. The node's loop had 27% of the core, **the compilers 28%,** the rest of the node 12%, the tunnels 17%, and the host 8%. The cluster served less than was offered until about 25 s, and
 about one and a half times as much after that. So the backlog no longer sustains itself, but it waits for cold code. Merchants' reads are cleared last, since each needs the slowest shard, and that is why a few ran out of time.
 
+## Twenty-four machines with 60 million accounts
+
+They lost power at the same rate, with eight shards and no TLS or archive. Nothing was given up, and every answer and final balance was right. **The goals of 8 and 30 s are missed.** 0.8.0 did not run beside them.
+
+| | 0.8.0, in earlier sittings | ed8a6434 | c81cd817 |
+|---|---|---|---|
+| The first answer, s | 17 | 12 | 11 |
+| As much is served as is offered, s | | 42 | 46 |
+| The backlog is clear, s | 78 to 105 | 80 | 91 |
+
+So the earlier answer has not shortened the backlog. For its first half minute the cluster serves under half of what is offered, since rows come from disk, and the loop shares its core with the loading and the compilers.
+In the first of those runs the loop had 27% of the core, the compilers 18 to 33%, and the loading and the log's writers 9 to 19%. Late in the second, the generator counted no answer in five seconds out of nine, and twice the usual in the others. We did not find out why.
+
 ## The cost of a payment
 
 Calm, the machines were 41% busy, which is 2,150 µs for each payment. Half a minute after the load they were still 16% busy, with 380 packets a second each, and our sampler's few points. So two fifths of that cost is there with no load.
