@@ -12,3 +12,6 @@ It was the oldest call again, so the thread went round for ever. That thread is 
 **Test.** `RefusedStreamsTest`.
 
 **What it cost.** A call that joins a backlog first chooses a stream, which reads a few fields.
+
+**The test's node** at first stayed down until it had been probed three times. Once the client [tried its oldest look-up in an outage](an-outage-tries-no-look-up.md), each failed try put the next probe off, and the test failed now and then.
+No real node waits to be probed. It now stays down for as long as those three probes took.

@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -20,10 +19,11 @@ import org.junit.jupiter.api.Timeout;
 /** A node that has just restarted may pass its health check while it still refuses streams. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class RefusedStreamsTest {
-    private static final int FAILED_PROBES = 3;
+    /** Three probes fail in so long. A client whose own calls keep failing sends none, so the node must not wait for them. */
+    private static final Duration OUTAGE = Duration.ofMillis(3_500);
 
     private final AtomicBoolean hasRestarted = new AtomicBoolean();
-    private final AtomicInteger probes = new AtomicInteger();
+    private volatile long restartedNanos;
 
     @Test
     void lookUpsThatWaitedOutAnOutageGoWithoutAStream() throws IOException {
@@ -42,7 +42,7 @@ class RefusedStreamsTest {
 
     private void answer(FakeNode.Asked asked, HttpExchange exchange) throws IOException {
         boolean isProbe = asked.target().startsWith("/health");
-        if (hasRestarted.get() && (isProbe ? probes.incrementAndGet() : probes.get()) <= FAILED_PROBES)
+        if (hasRestarted.get() && System.nanoTime() - restartedNanos < OUTAGE.toNanos())
             FakeNode.send(exchange, 503, FakeNode.problem(503, "unavailable"));
         else if (isProbe) FakeNode.send(exchange, 200, "{}");
         else
@@ -61,7 +61,10 @@ class RefusedStreamsTest {
             exchange.getResponseBody()
                     .write("{\"id\":0,\"status\":200,\"replayed\":false,\"body\":{\"slots\":[]}}\n".getBytes(UTF_8));
             exchange.getResponseBody().flush();
-            if (lines.readLine() != null) hasRestarted.set(true);
+            if (lines.readLine() != null && !hasRestarted.get()) {
+                restartedNanos = System.nanoTime();
+                hasRestarted.set(true);
+            }
         }
         // Closing the exchange would wait for the end of the request.
         throw new IOException("the connection is dropped");
