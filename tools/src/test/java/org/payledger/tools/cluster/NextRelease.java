@@ -52,8 +52,8 @@ final class NextRelease {
                         + " json.field(\"memo\", memo);");
         release.edit("node", "cluster/NodeReport", "(record Replica\\([^{]*)\\) \\{",
                 "$1, " + SINCE + "(value = " + version + ", ignorable = true)" + TEXT + "hint) {"
-                        + "public Replica(int s, Phase p, long a, long d, String t, List<Integer> v, Integer f, List<Integer> b, List<Integer> u) {"
-                        + " this(s, p, a, d, t, v, f, b, u, \"new\"); }");
+                        + "public Replica(int s, Phase p, long a, long d, String t, List<Integer> v, Integer f, List<Integer> b, List<Integer> u,"
+                        + " Boolean w) { this(s, p, a, d, t, v, f, b, u, w, \"new\"); }");
         return release.compile();
     }
 
