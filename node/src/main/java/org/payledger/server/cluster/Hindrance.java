@@ -10,9 +10,11 @@ import org.payledger.codec.Since;
  * @param stalledPercent of the time in which its loop wanted to run, the share that the machine withheld
  * @param writeMillis how long even the quickest write of its logs took
  * @param harmed see {@link #stallsHarm}
+ * @param frozenPercent the same share, counting only stalls far longer than a wait for a crowded core
  */
-record Hindrance(int stalledPercent, int writeMillis, @Since(value = 7, ignorable = true) @Nullable Boolean harmed) {
-    static final Hindrance NONE = new Hindrance(0, 0, false);
+record Hindrance(int stalledPercent, int writeMillis, @Since(value = 7, ignorable = true) @Nullable Boolean harmed,
+        @Since(value = 9, ignorable = true) @Nullable Integer frozenPercent) {
+    static final Hindrance NONE = new Hindrance(0, 0, false, 0);
     static final int HARMFUL_PERCENT = 20;
 
     /** A node that gets more than half of its time still helps with the callers. */
@@ -42,8 +44,13 @@ record Hindrance(int stalledPercent, int writeMillis, @Since(value = 7, ignorabl
 
     /** Whether the node's own callers would do better at the other. A slow disk holds up only the shards that a node leads. */
     boolean stallsFarMoreThan(Hindrance other) {
-        return stallsHarm() && stalledPercent >= USELESS_PERCENT
-                && delayOf(stalledPercent) >= FAR_WORSE * delayOf(other.stalledPercent);
+        return stallsHarm() && (isFarMore(stalledPercent, other.stalledPercent)
+                || (frozenPercent != null && other.frozenPercent != null
+                        && isFarMore(frozenPercent, other.frozenPercent)));
+    }
+
+    private static boolean isFarMore(int percent, int otherPercent) {
+        return percent >= USELESS_PERCENT && delayOf(percent) >= FAR_WORSE * delayOf(otherPercent);
     }
 
     /** A sentence for an operator. Stalls come first, since they make writes look slow too. */

@@ -108,7 +108,7 @@ class HardshipTest {
 
     @Test
     void aNodeThatKeepsStallingFailsItsHealthCheckAndEndsItsConnections() throws IOException, InterruptedException {
-        try (var cluster = TestCluster.startAsIfQuiet(dir, 3, 1)) {
+        try (var cluster = TestCluster.start(dir, 3, 1)) {
             URI node = cluster.nodes().urls().getFirst();
             String pid = Long.toString(cluster.nodes().process(0).pid());
             Process throttle = new ProcessBuilder("sh", "-c",

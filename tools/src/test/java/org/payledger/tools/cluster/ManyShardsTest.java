@@ -26,9 +26,7 @@ class ManyShardsTest {
     private static final Map<String, String> METADATA = IntStream.range(0, 4).boxed()
             .collect(Collectors.toMap(field -> "f" + field, _ -> "x".repeat(500)));
 
-    /** Every batch waits for all shards' logs, so the whole takes as long as the disk does. Each batch has its own limit. */
     @Test
-    @Timeout(1200)
     void aNodeWithASmallHeapOutlastsWritesToEveryShard(@TempDir Path dir) throws Exception {
         try (var cluster = smallNode(dir, SHARDS)) {
             cluster.nodes().startAll();

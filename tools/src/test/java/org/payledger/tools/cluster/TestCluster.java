@@ -52,12 +52,6 @@ public record TestCluster(LocalCluster nodes) implements AutoCloseable {
         return start(dir, "-Dpayledger.ignoreTimeDaemon=true\n");
     }
 
-    /** Writes and starts a cluster whose nodes notice a stall only if it lasts half a second, as this machine's seldom do. */
-    static TestCluster startAsIfQuiet(Path dir, int nodes, int shards) throws IOException, InterruptedException {
-        LocalCluster.found(dir, nodes, LedgerOptions.withShards(shards), 0, false);
-        return start(dir, "-Dpayledger.ignoreStallsUnderMillis=500\n");
-    }
-
     /** Writes and starts a cluster whose nodes have the heap of a machine with 1 GB. */
     static TestCluster startSmall(Path dir, int nodes, int shards) throws IOException, InterruptedException {
         LocalCluster.found(dir, nodes, LedgerOptions.withShards(shards), 0, false);

@@ -70,11 +70,9 @@ final class SlowMachineTest {
         }
     }
 
-    /** {@code HardshipTest} stops a real node in this way, but hides the load of the machine that it runs on. */
     @ParameterizedTest
-    @CsvSource({"1, true", "8, false"})
-    void aNodeThatKeepsStallingLosesItsCallersUnlessItsNeighboursAreStarvedToo(int starvedMillisOfTen,
-            boolean losesCallers) {
+    @ValueSource(ints = {1, 2, 8})
+    void aNodeThatKeepsStallingLosesItsCallersThoughItsNeighboursWaitForTheirCores(int starvedMillisOfTen) {
         try (var script = new Script(1)) {
             Cluster cluster = script.cluster;
             script.runFor(40);
@@ -86,7 +84,24 @@ final class SlowMachineTest {
                     requireNonNull(cluster.machine(neighbour).process()).starve(Duration.ofMillis(starvedMillisOfTen));
                 cluster.scheduler.runFor(Duration.ofMillis(10));
             }
-            assertThat(tooSlowForCallers(cluster)).isEqualTo(losesCallers ? List.of(0) : List.of());
+            assertThat(tooSlowForCallers(cluster)).containsExactly(0);
+        }
+    }
+
+    @Test
+    void oneLongPauseDoesNotSetApartANodeThatIsStarvedLikeItsNeighbours() {
+        try (var script = new Script(1)) {
+            Cluster cluster = script.cluster;
+            script.runFor(40);
+            starve(cluster, cluster.ids(), 3000);
+            SimulatedProcess paused = requireNonNull(cluster.machine(0).process());
+            paused.pause();
+            starve(cluster, List.of(1, 2), 2000);
+            paused.resume();
+            for (int tenth = 0; tenth < 50; tenth++) {
+                starve(cluster, cluster.ids(), 100);
+                assertThat(tooSlowForCallers(cluster)).isEmpty();
+            }
         }
     }
 
