@@ -6,11 +6,13 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.payledger.server.objects.BadObject;
 import org.payledger.server.objects.DirectoryStore;
 import org.payledger.server.objects.Folder;
@@ -34,6 +36,7 @@ public final class Pruner {
     private long neededUpToMillis = Long.MIN_VALUE;
     private long nowMillis;
     private long nowMicros;
+    private @Nullable String coldObject;
 
     private Pruner(ShardArchive archive, Duration window) {
         this.archive = archive;
@@ -45,10 +48,13 @@ public final class Pruner {
      * It fails before it deletes anything that a damaged backup might need.
      *
      * @param latest has just been uploaded, and so tells the time
+     * @return an object that it kept and found in a cold storage class
      */
-    public static void run(ShardArchive archive, int restoreDays, Stretch stretch, Checkpoint.Name latest)
+    public static Optional<String> run(ShardArchive archive, int restoreDays, Stretch stretch, Checkpoint.Name latest)
             throws IOException {
-        new Pruner(archive, GRACE.plusDays(restoreDays)).run(stretch, latest);
+        var pruner = new Pruner(archive, GRACE.plusDays(restoreDays));
+        pruner.run(stretch, latest);
+        return Optional.ofNullable(pruner.coldObject);
     }
 
     private void run(Stretch current, Checkpoint.Name latest) throws IOException {
@@ -64,7 +70,9 @@ public final class Pruner {
             boolean overrules = Stretch.BY_RANK.compare(extent.stretch(), current) > 0;
             prune(extent, overrules || extent.stretch().equals(current));
         }
-        for (Listed file : store.list(archive.files())) {
+        List<Listed> files = store.list(archive.files());
+        noteCold(archive.files(), files.stream().filter(file -> neededFiles.contains(file.name())));
+        for (Listed file : files) {
             if (!neededFiles.contains(file.name()) && file.modifiedMillis() < nowMillis - GRACE.toMillis()
                     && file.modifiedMillis() > neededUpToMillis + GRACE.toMillis()
                     && CheckpointFiles.couldHave(DirectoryStore.withoutDraft(file.name())))
@@ -110,10 +118,20 @@ public final class Pruner {
         for (Checkpoint.Name name : Stream.concat(left.stream(), pins.stream().map(RestorePoint.Route::checkpoint))
                 .toList())
             noteFilesOf(stretch, name);
+        noteCold(folder + ShardArchive.CHECKPOINTS, store.list(folder + ShardArchive.CHECKPOINTS).stream());
+        // A bucket's rule moves the oldest objects first.
+        if (left.size() > 1) {
+            noteCold(folder + ShardArchive.LOG, archive.log(stretch).folder()
+                    .list(Chunk.nameOf(firstNeeded - 1), Chunk.nameOf(left.get(1).chunk() + 1)).stream());
+        }
         if (!hasEnded) return;
         for (String rest : List.of(ShardArchive.LOG, ShardArchive.CHECKPOINTS, ShardArchive.KEPT, ShardArchive.REACH,
                 ""))
             new Folder(store, folder).deleteBoth(rest);
+    }
+
+    private void noteCold(String folder, Stream<Listed> kept) {
+        kept.filter(Listed::isCold).findFirst().ifPresent(cold -> coldObject = store.describe(folder + cold.name()));
     }
 
     /** A damaged checkpoint may yet be put right, and might need any file that is older than itself. */

@@ -138,8 +138,10 @@ final class Archivist {
     private static @Nullable String prune(ShardArchive archive, Destination destination, Notice.Wanted wanted,
             Checkpoint.Name latest) {
         try {
-            Pruner.run(archive, destination.settings.restoreDays(), wanted.stretch(), latest);
-            return null;
+            return Pruner.run(archive, destination.settings.restoreDays(), wanted.stretch(), latest)
+                    .map(cold -> "finds " + cold + " in a cold storage class, so older times cannot be restored."
+                            + " Remove the bucket's rule, and copy such objects back to the standard class")
+                    .orElse(null);
         } catch (IOException e) {
             LOG.warn("Could not prune the archive of shard {}: {}", archive.shard(), Destination.reasonOf(e));
             return "cannot prune it: " + Destination.reasonOf(e);

@@ -27,7 +27,7 @@ record Notice(int shard, String location, long shipped, @Nullable Wanted wanted,
     /**
      * How far the archivist has got.
      *
-     * @param problem why it has failed, or why it could not prune once it was done
+     * @param problem why it has failed, or what was wrong when it pruned
      */
     record Answer(State state, @Nullable String problem) {
         static final Codec<Answer> CODEC = Codec.of(Answer.class);

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.server.archive.ClusterArchive;
 import org.payledger.server.archive.RestorePoint;
 
@@ -85,6 +86,21 @@ final class PruningTest {
 
         assertThat(archive.problems()).anyMatch(problem -> problem.contains("rotten.backup is damaged"));
         assertThat(archive.balanceAt(first)).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/checkpoints/", ".manifest", "/log/"})
+    void anOlderObjectInColdStorageIsNamedUntilItLeavesTheWindow(String kind) {
+        live(1);
+        List<String> older = archive.store.namesWith(kind);
+        live(1);
+        assertThat(archive.problems()).isEmpty();
+        older.forEach(archive.store::moveToColdStorage);
+        live(1);
+        assertThat(archive.problems()).singleElement().asString().contains("cold storage class", kind);
+
+        live(5);
+        assertThat(archive.problems()).isEmpty();
     }
 
     @ParameterizedTest

@@ -32,6 +32,8 @@ final class SimulatedStore implements ObjectStore {
 
     /** The date of an object that gives a read error. */
     private static final long ON_A_BAD_SECTOR = -1;
+    /** The date of an object in a storage class that must be thawed. */
+    private static final long COLD = -2;
 
     final NavigableMap<String, Stored> objects;
 
@@ -73,6 +75,7 @@ final class SimulatedStore implements ObjectStore {
         Stored object = objects.get(name);
         if (object == null) throw BadObject.missing(this, name);
         if (object.modifiedMillis == ON_A_BAD_SECTOR) throw new IOException(describe(name) + ": Input/output error");
+        if (object.modifiedMillis == COLD) throw BadObject.damaged(this, name, "it must be thawed");
         return Arrays.copyOfRange(object.bytes, (int) Math.min(from, object.bytes.length),
                 (int) Math.min(from + mostBytes, object.bytes.length));
     }
@@ -89,7 +92,8 @@ final class SimulatedStore implements ObjectStore {
             String name = object.getKey().substring(folder.length());
             return name.contains("/")
                     ? new Listed(name.substring(0, name.indexOf('/') + 1), 0, 0)
-                    : new Listed(name, object.getValue().bytes.length, object.getValue().modifiedMillis);
+                    : new Listed(name, object.getValue().bytes.length, object.getValue().modifiedMillis,
+                            object.getValue().modifiedMillis == COLD);
         }).filter(each -> each.name().compareTo(after) > 0 && (before.isEmpty() || each.name().compareTo(before) < 0))
                 .distinct().toList();
     }
@@ -122,6 +126,10 @@ final class SimulatedStore implements ObjectStore {
     /** It gives a read error until it is written again. */
     void spoilSectorOf(String name) {
         objects.put(name, new Stored(Objects.requireNonNull(objects.get(name)).bytes, ON_A_BAD_SECTOR));
+    }
+
+    void moveToColdStorage(String name) {
+        objects.put(name, new Stored(Objects.requireNonNull(objects.get(name)).bytes, COLD));
     }
 
     void flipBit(String name, RandomGenerator random) {
