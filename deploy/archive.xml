@@ -25,6 +25,10 @@
         <!-- The README and the docs link to these. -->
         <include>journal/**</include>
         <include>server/src/main/resources/openapi.yaml</include>
+        <include>ledger/src/main/java/org/payledger/ledger/gateway/operations/KeyedRequests.java</include>
+        <include>ledger/src/main/java/org/payledger/ledger/shard/Shard.java</include>
+        <include>ledger/src/main/java/org/payledger/ledger/shard/accounts/Postings.java</include>
+        <include>server/src/main/java/org/payledger/server/host/WritePath.java</include>
       </includes>
       <excludes>
         <exclude>deploy/archive.xml</exclude>

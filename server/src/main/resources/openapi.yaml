@@ -1232,7 +1232,7 @@ paths:
       summary: Set where the cluster keeps its archive, or how far back it reaches (admin)
       description: >-
         A field that is left out stays as it is. It is 422 `cluster_change_refused` if the answering node cannot write
-        there. An earlier archive is left as it is.
+        there. An earlier archive keeps what it holds, and gets a note that names the new one.
       requestBody:
         required: true
         content:
@@ -1247,7 +1247,7 @@ paths:
                   type: integer
                   minimum: 0
                   maximum: 36500
-                  description: How long history stays on the nodes at least. 36500 is for ever, which is the default for a directory. For a bucket it is 40.
+                  description: How long history stays on the nodes at least. 36500 is for ever, which is the default for a directory and for a cluster with regions. Otherwise it is 40.
                 spare: {type: string, description: 'A second location, which gets a copy of all history that leaves the nodes, or `none`.'}
       responses:
         '200': {$ref: '#/components/responses/ClusterMap'}

@@ -6,7 +6,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code payledger account terms}. */
-@Command(name = "terms", description = "Replace a merchant's payout terms. What is left out is 0, so no options lift them.")
+@Command(name = "terms", description = "Replace a merchant's payout terms. An option that you leave out counts as 0. To remove the terms, give no option.")
 public final class TermsCommand extends KeyedCommand {
     @Parameters(paramLabel = "ID")
     private String merchant;
