@@ -12,6 +12,11 @@ public record Gap(long from, long to) {
         return to - from;
     }
 
+    /** Its part between two times, which may be empty. */
+    public Gap within(long first, long last) {
+        return new Gap(Math.clamp(from, first, last), Math.clamp(to, first, last));
+    }
+
     public static long lengthAfter(List<Gap> gaps, long time) {
         long length = 0;
         for (Gap gap : gaps) {

@@ -24,9 +24,11 @@ public sealed interface Parcel {
      * The time that the source has not seen pass, by which its reservations are younger than they look.
      *
      * @param leaps the same for its merchants' sales, if there is any
+     * @param pendingLeap a further one that its clocks have taken, and its ledger time has not
      */
     @Tag(4)
-    record OfGaps(List<Gap> gaps, @Since(9) @Nullable List<Gap> leaps) implements Parcel {}
+    record OfGaps(List<Gap> gaps, @Since(9) @Nullable List<Gap> leaps, @Since(9) @Nullable Gap pendingLeap)
+            implements Parcel {}
 
     @Tag(20)
     record OfNotices(KeyHash key, ParkedPage page) implements Parcel {}

@@ -111,6 +111,8 @@ public final class Shard {
             state.postings.sales.noteUpgrade();
             state.turnovers.notePendingFees();
         }
+        // Earlier rules noted only that a long leap awaits its confirmation, and they took it for a stop.
+        boolean inheritsStop = !state.header.follows(RuleVersion.V0_9) && state.holds.stops.hasLongLeap();
         state.header.enter(version);
         if (reachesVersion6) state.turnovers.noteUpgrade();
         state.lost.milestones.beginEntry(leaderClockMicros, stopwatch);
@@ -124,7 +126,8 @@ public final class Shard {
         leaveFor(time);
         if (followsStop && (hadVersion7 || state.header.follows(RuleVersion.V0_8))) state.holds.noteStop(time);
         state.holds.enter(stopwatch, time);
-        state.postings.withholding.falseTime.enter(measuredUntil(stopwatch), state.jumps.dates(), time);
+        state.postings.withholding.falseTime.enter(inheritsStop ? null : measuredUntil(stopwatch), state.jumps.dates(),
+                time);
         state.header.ageing.enter(stopwatch, state.header.clock, time);
         arriveAt(time);
         if (justForced) state.fences.fenceEveryReservation();
@@ -165,7 +168,7 @@ public final class Shard {
             leaveFor(stamp + 1);
             state.holds.stops.noteFirstTime(state.jumps.dates().lagAt(stamp + 1));
             state.holds.follow(stamp + 1);
-            state.postings.withholding.falseTime.follow(stamp + 1);
+            state.postings.withholding.falseTime.follow(stamp + 1, state.jumps.dates());
             state.header.ageing.follow(state.header.clock, stamp + 1);
             arriveAt(stamp + 1);
         }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.payledger.ledger.model.Cause;
+import org.payledger.simulator.Machine;
 import org.payledger.simulator.Scheduler;
 import org.payledger.simulator.Simulation;
 import org.payledger.tools.chaos.history.History;
@@ -79,6 +80,7 @@ final class BareRun {
         }
         traffic.judge(history);
         if (plan.theme() == BarePlan.Theme.RESTORE) sequels.restore();
+        if (plan.theme() == BarePlan.Theme.LONG_STOP) growAndConfirmTheDate();
         for (BareShard shard : ledger.shards) {
             if (!shard.matchesAFollower()) throw new AssertionError("A follower makes other rows than its leader");
             Rare.findIn(shard.commands(), diary);
@@ -120,6 +122,13 @@ final class BareRun {
         scheduler.runFor(life);
         traffic.settle();
         ledger.shards.forEach(BareShard::repeatSecondSteps);
+    }
+
+    /** Ledger time does not follow a stop of over a week by itself. No shard may take that for a leap, not even a new one. */
+    private void growAndConfirmTheDate() {
+        ledger.moveSlots(ledger.addShard());
+        calm(Duration.ofSeconds(1));
+        ledger.demand("the date", ledger.anyGateway().advanceTime(Machine.trueMicros(scheduler))::isDone);
     }
 
     private void calm(Duration time) {

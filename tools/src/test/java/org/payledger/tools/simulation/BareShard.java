@@ -2,6 +2,7 @@ package org.payledger.tools.simulation;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -13,6 +14,8 @@ import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.ShortRecords;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Frames;
+import org.payledger.ledger.protocol.Gap;
+import org.payledger.ledger.protocol.Parcel;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.protocol.flat.FrameCheck;
 import org.payledger.ledger.shard.Shard;
@@ -88,7 +91,7 @@ final class BareShard {
     }
 
     long date() {
-        return GatewayViews.micros(Machine.START) + scheduler.nowNanos() / 1000 + skewMicros + jumpMicros;
+        return Machine.trueMicros(scheduler) + skewMicros + jumpMicros;
     }
 
     int entries() {
@@ -173,29 +176,38 @@ final class BareShard {
     }
 
     private List<byte[]> lead(Entry entry) {
+        Stopwatch last = leader.stopwatch();
+        expected.begin(GatewayViews.micros(Machine.START) + entry.stopwatch.micros(), entry.date,
+                last == null || last.run() != entry.stopwatch.run());
         leader.begin(RuleVersion.LATEST, entry.date, entry.stopwatch, 0);
-        expected.begin(entry.date, entry.stopwatch, leader.clock(), leader.lagMicros());
-        checkLeaps();
+        checkLeaps(List.of());
         List<byte[]> replies = new ArrayList<>();
         for (byte[] frame : entry.frames) {
             replies.add(leader.apply(frame, true));
-            expected.reach(leader.clock());
-            var answers = new Decoder(replies.getLast());
-            Frames.open(answers);
-            for (Command command : commandsIn(frame)) {
-                boolean isTaken = answers.hasMore() && Frames.REPLIES.read(answers).equals(Reply.OK);
-                if (isTaken && command instanceof Command.Unpack page) expected.unpack(page);
-            }
-            checkLeaps();
+            checkLeaps(leapsThatArrived(frame, replies.getLast()));
         }
         leader.end();
         return replies;
     }
 
-    private void checkLeaps() {
-        diary.require(leader.leaps().equals(expected.leaps()), "Only time that passes ages a sale",
-                () -> "shard " + number + " has the leaps " + leader.leaps() + ", not " + expected.leaps());
-        clocks.look(number, leader, expected.leaps());
+    private static List<List<Gap>> leapsThatArrived(byte[] frame, byte[] replies) {
+        var answers = new Decoder(replies);
+        Frames.open(answers);
+        List<List<Gap>> arrived = new ArrayList<>();
+        for (Command command : commandsIn(frame)) {
+            boolean isTaken = answers.hasMore() && Frames.REPLIES.read(answers).equals(Reply.OK);
+            if (!isTaken || !(command instanceof Command.Unpack page)) continue;
+            for (Parcel parcel : page.parcels()) {
+                if (parcel instanceof Parcel.OfGaps gaps) arrived.add(Objects.requireNonNullElse(gaps.leaps(), List.of()));
+            }
+        }
+        return arrived;
+    }
+
+    private void checkLeaps(List<List<Gap>> arrived) {
+        diary.require(expected.allows(leader.clock(), leader.leaps(), arrived), "Just the time that passes ages a sale",
+                () -> "shard " + number + " has the leaps " + leader.leaps() + " at " + leader.clock());
+        clocks.look(number, leader, Machine.trueMicros(scheduler));
     }
 
     private static List<Command> commandsIn(byte[] frame) {

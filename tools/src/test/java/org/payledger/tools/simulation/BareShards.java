@@ -115,16 +115,21 @@ final class BareShards implements SimulatedLedger {
         this.scheduler = scheduler;
         this.diary = diary;
         random = scheduler.random().split();
-        SlotMap genesis = SlotMap.even(plan.shards());
-        map = genesis;
+        map = SlotMap.even(plan.shards());
         for (int i = 0; i < NODES; i++)
             nodes.add(new Node());
-        for (int i = 0; i < plan.shards() + plan.spareShards(); i++) {
-            int number = i;
-            shards.add(new BareShard(number, clocks, store -> new Shard(number, plan.rules(), genesis, store),
-                    scheduler, diary));
-            scheduler.after(0, () -> sweep(number));
-        }
+        for (int i = 0; i < plan.shards() + plan.spareShards(); i++)
+            addShard();
+    }
+
+    /** Returns its number. It has no slots yet. */
+    int addShard() {
+        int number = shards.size();
+        SlotMap genesis = SlotMap.even(plan.shards());
+        shards.add(new BareShard(number, clocks, store -> new Shard(number, plan.rules(), genesis, store), scheduler,
+                diary));
+        scheduler.after(0, () -> sweep(number));
+        return number;
     }
 
     static Rules rulesOf(LedgerRules rules, Duration allowance, List<HiddenStop> hiddenStops) {

@@ -3,51 +3,65 @@ package org.payledger.tools.simulation;
 import static org.payledger.ledger.protocol.UncheckedStop.LONG_LEAP_MICROS;
 
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Gap;
-import org.payledger.ledger.protocol.Parcel;
 import org.payledger.ledger.shard.state.Ageing;
-import org.payledger.ledger.shard.state.Stopwatch;
 
-/** The leaps that a {@link BareShard} must leave out of the ages of sales, worked out from its log and its clock. */
+/**
+ * Judges the leaps that a {@link BareShard} leaves out of the ages of sales, by the true time. Whenever its clock gains over ten
+ * minutes on that, the gain is a leap, and nothing else is. Only a jump of the dates that fell into a stop may pass for time.
+ */
 final class ExpectedLeaps {
+    /** A clock that is set back for a whole storm loses less than this. */
+    private static final long TOLERANCE_MICROS = TimeUnit.SECONDS.toMicros(5);
+
     private List<Gap> leaps = List.of();
-    private @Nullable Stopwatch last;
     private long clock;
-    /** How far the clock may go without a leap. */
-    private long allowed;
-    /** How far the date is known to be ahead of that. */
-    private long falseMicros;
+    private long truth;
+    /** How far the clock is ahead of the true time, and the most that it has been. */
+    private long aheadMicros;
+    private long mostAheadMicros;
+    private long dateErrorMicros;
+    /** The part of that error which no running replica has seen come about. */
+    private long hiddenMicros;
 
-    List<Gap> leaps() {
-        return leaps;
+    /** Starts a log entry. */
+    void begin(long trueMicros, long date, boolean followsStop) {
+        truth = trueMicros;
+        long error = date - truth;
+        if (clock < Ageing.BEFORE_ANY_LEDGER) hiddenMicros = error;
+        else if (followsStop) hiddenMicros += Math.max(0, error - dateErrorMicros);
+        hiddenMicros = Math.max(0, Math.min(hiddenMicros, error));
+        dateErrorMicros = error;
     }
 
-    void begin(long date, Stopwatch reading, long time, long lagMicros) {
-        allowed = last != null && last.run() == reading.run()
-                ? allowed + reading.micros() - last.micros()
-                : Math.max(clock, date - falseMicros);
-        last = reading;
-        reach(time);
-        allowed = Math.min(allowed, time + lagMicros);
-        falseMicros = time + lagMicros - allowed > LONG_LEAP_MICROS ? time + lagMicros - allowed : 0;
-    }
-
-    /** Takes the clock after a frame. */
-    void reach(long time) {
-        if (clock >= Ageing.BEFORE_ANY_LEDGER && time - allowed > LONG_LEAP_MICROS)
-            leaps = Stream.concat(leaps.stream(), Stream.of(new Gap(allowed, time))).toList();
-        falseMicros = Math.max(0, falseMicros - Math.max(0, time - allowed));
-        allowed = Math.max(allowed, time);
+    /**
+     * Whether a shard may have these leaps after a step of its clock.
+     *
+     * @param arrived the leaps that came with each page of a move in that step
+     */
+    boolean allows(long time, List<Gap> now, List<List<Gap>> arrived) {
+        boolean isFirst = clock < Ageing.BEFORE_ANY_LEDGER;
+        long gain = isFirst ? 0 : time - truth - aheadMicros;
+        long grown = Gap.lengthAfter(now, 0) - Gap.lengthAfter(leaps, 0);
+        List<Gap> before = leaps;
+        leaps = now;
         clock = time;
+        aheadMicros = Math.max(0, time - truth);
+        mostAheadMicros = Math.max(mostAheadMicros, aheadMicros);
+        long least = gain - hiddenMicros > LONG_LEAP_MICROS + TOLERANCE_MICROS ? gain - hiddenMicros : 0;
+        if (grown < least - TOLERANCE_MICROS) return false;
+        if (!arrived.isEmpty()) {
+            return Gap.lengthAfter(now, 0) <= mostAheadMicros + TOLERANCE_MICROS
+                    && Stream.concat(Stream.of(before), arrived.stream()).allMatch(this::covers);
+        }
+        return now.equals(before) || (grown > LONG_LEAP_MICROS && grown <= gain + TOLERANCE_MICROS
+                && now.equals(Stream.concat(before.stream(), Stream.of(new Gap(time - grown, time))).toList()));
     }
 
-    /** Takes a page of a move that the shard has accepted. */
-    void unpack(Command.Unpack page) {
-        for (Parcel parcel : page.parcels()) {
-            if (parcel instanceof Parcel.OfGaps gaps && gaps.leaps() != null) leaps = Gap.mostOf(leaps, gaps.leaps());
-        }
+    /** Whether no sale is older by the present leaps than by others. */
+    private boolean covers(List<Gap> others) {
+        return others.stream().allMatch(leap -> Gap.lengthAfter(leaps, leap.from()) >= Gap.lengthAfter(others, leap.from()));
     }
 }

@@ -14,10 +14,17 @@ final class HomeClocks {
 
     /** The first and last time at which each was seen. */
     private final Map<State, Gap> seen = new LinkedHashMap<>();
+    private long mostAheadMicros;
 
-    void look(int number, Shard shard, List<Gap> leaps) {
-        seen.merge(new State(number, shard.slots(), leaps), new Gap(shard.clock(), shard.clock()),
+    void look(int number, Shard shard, long trueMicros) {
+        mostAheadMicros = Math.max(mostAheadMicros, shard.clock() - trueMicros);
+        seen.merge(new State(number, shard.slots(), shard.leaps()), new Gap(shard.clock(), shard.clock()),
                 (old, now) -> new Gap(Math.min(old.from(), now.from()), Math.max(old.to(), now.to())));
+    }
+
+    /** The most by which any shard's clock has been ahead of the true time. */
+    long mostAheadMicros() {
+        return mostAheadMicros;
     }
 
     /** The most that any shard has leapt in all since a time. */

@@ -128,7 +128,7 @@ final class Invariants {
                 cluster.confirmations.look(node.id, host, String.valueOf(host.fitness().problem()));
                 Shard shard = host.shardIfOpen();
                 if (shard != null && status.phase() == Phase.LEADING)
-                    cluster.homeClocks.look(host.number(), shard, shard.leaps());
+                    cluster.homeClocks.look(host.number(), shard, Machine.trueMicros(cluster.scheduler));
                 ReplicaStatus before = seen.put(host, status);
                 if (before != null && !status.equals(before)) changed(node, host, before, status);
             }

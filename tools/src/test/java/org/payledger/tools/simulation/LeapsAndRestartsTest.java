@@ -14,7 +14,6 @@ import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.PayoutTerms;
 import org.payledger.server.cluster.ClusterMap;
-import org.payledger.testkit.KnownIssue;
 
 /** A shop with a delay of two days has just sold, and the clocks are three days later. */
 final class LeapsAndRestartsTest extends LedgerTimeScript {
@@ -64,7 +63,6 @@ final class LeapsAndRestartsTest extends LedgerTimeScript {
     }
 
     @Test
-    @KnownIssue(symptom = "still withheld")
     void soItDoesThoughTheUpgradeIsFinalizedBeforeTheDateIsConfirmed() {
         Cluster cluster = started(Plan.beforeFinalizing());
         change(cluster, map -> map.atClusterVersion(Gateway.VERSION_8));
@@ -72,9 +70,32 @@ final class LeapsAndRestartsTest extends LedgerTimeScript {
     }
 
     @Test
-    @KnownIssue(symptom = "still withheld")
     void soItDoesThoughShardsAreAddedBeforeTheDateIsConfirmed() {
         assertAStopCountsAcross(sold(), map -> map.withShards(8));
+    }
+
+    @Test
+    void addedShardsTakeNoLeapForAStop() {
+        Cluster cluster = sold();
+        cluster.ids().forEach(id -> cluster.machine(id).kill());
+        shiftClocks(cluster, LEAP);
+        started(cluster).scheduler.runFor(Duration.ofSeconds(3));
+        change(cluster, map -> map.withShards(8));
+        assertThat(delayedOnceConfirmed(cluster)).isEqualTo(10);
+    }
+
+    @Test
+    void ofAStopAndALeapTheyCountOnlyTheStop() {
+        Cluster cluster = sold();
+        cluster.ids().forEach(id -> cluster.machine(id).kill());
+        cluster.scheduler.runFor(Duration.ofDays(1));
+        shiftClocks(cluster, LEAP);
+        started(cluster).scheduler.runFor(Duration.ofSeconds(3));
+        change(cluster, map -> map.withShards(8));
+        assertThat(delayedOnceConfirmed(cluster)).isEqualTo(10);
+        cluster.ids().forEach(id -> cluster.machine(id).kill());
+        cluster.scheduler.runFor(Duration.ofDays(1));
+        assertThat(delayedOnceConfirmed(started(cluster))).isZero();
     }
 
     private static void assertAStopCountsAcross(Cluster cluster, UnaryOperator<ClusterMap> change) {

@@ -61,10 +61,12 @@ record WholeNodes(Cluster cluster) implements SimulatedLedger {
         HomeClocks clocks = cluster.homeClocks;
         long setAhead = cluster.ids().stream().flatMap(id -> cluster.machine(id).shifts().stream()).distinct()
                 .mapToLong(shift -> Math.max(0, shift.by().toNanos() / 1000)).sum();
-        long truth = ArchiveScript.micros(Machine.START.plusNanos(cluster.scheduler.nowNanos()));
+        long truth = Machine.trueMicros(cluster.scheduler);
         long slack = UncheckedStop.LONG_LEAP_MICROS;
         diary().require(clocks.leaptSince(0) <= (setAhead == 0 ? 0 : setAhead + slack),
                 "Only clocks that are set ahead make a leap", () -> clocks.leaptSince(0) + " microseconds");
+        diary().require(clocks.leaptSince(0) <= clocks.mostAheadMicros() + slack,
+                "All time that passes ages a sale", () -> clocks.leaptSince(0) + " microseconds have leapt");
         diary().require(mayLackMonotonicClocks() || clocks.latestWithoutLeaps() <= truth + slack,
                 "Only time that passes ages a sale", () -> clocks.latestWithoutLeaps() - truth + " microseconds ahead");
         return clocks.all();
@@ -132,7 +134,7 @@ record WholeNodes(Cluster cluster) implements SimulatedLedger {
     /** With no faults, as in a restored cluster, the operator's clock is the nodes'. */
     @Override
     public boolean wouldClocksPassACheck() {
-        long truth = ArchiveScript.micros(Machine.START.plusNanos(cluster.scheduler.nowNanos()));
+        long truth = Machine.trueMicros(cluster.scheduler);
         return cluster.plan.faults().isEmpty() || cluster.running().stream()
                 .mapToLong(node -> node.machine.wallMicros() - truth)
                 .allMatch(aheadMicros -> aheadMicros >= -1_000_000 && aheadMicros <= 60_000_000);

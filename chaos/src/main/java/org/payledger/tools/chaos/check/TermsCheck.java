@@ -1,5 +1,7 @@
 package org.payledger.tools.chaos.check;
 
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -24,7 +26,7 @@ import org.payledger.tools.chaos.history.Views.PayoutTerms;
 import org.payledger.tools.chaos.history.Window;
 
 /**
- * Payout terms, from the feed alone. The times of the records before and after a request tell on which days it can
+ * Payout terms, from the feed alone. The times of the records before and after a request tell when it can
  * have been decided. Sums are in ten-thousandths of a unit.
  */
 final class TermsCheck {
@@ -32,8 +34,8 @@ final class TermsCheck {
     private static final long DAY_MICROS = TimeUnit.DAYS.toMicros(1);
     private static final PayoutTerms NONE = new PayoutTerms(0, 0, 0);
 
-    /** Terms that were set within a window, on a ledger day. */
-    private record Update(PayoutTerms terms, Window window, long day) {}
+    /** Terms that were set within a window, at a ledger time. */
+    private record Update(PayoutTerms terms, Window window, long time) {}
 
     /** Terms as they apply at one time of a home's clock. */
     private record Rule(PayoutTerms terms, HomeClock clock, long now) {
@@ -58,7 +60,7 @@ final class TermsCheck {
         }
     }
 
-    private record Debit(long amount, Window window, long day) {}
+    private record Debit(long amount, Window window, long time) {}
 
     /** Any other change of what an account has free. */
     private record Change(Step before, Step after) {}
@@ -87,7 +89,7 @@ final class TermsCheck {
         for (Commit commit : journal.commits()) {
             if (commit.cause() instanceof Operation.SetTerms set) {
                 updates.computeIfAbsent(set.account(), _ -> new ArrayList<>())
-                        .add(new Update(set.terms(), commit.window(), dayOf(commit)));
+                        .add(new Update(set.terms(), commit.window(), timeOf(commit)));
             }
         }
         updates.forEach((account, sequence) -> {
@@ -150,7 +152,7 @@ final class TermsCheck {
             for (Step step : steps) {
                 Outcome request = outcomes.byTransaction().get(step.commit().transaction().id());
                 if (request != null && step.free() < before.free() && BlockCheck.isRefusable(request.operation()))
-                    debits.add(new Debit(before.free() - step.free(), request.window(), dayOf(step.commit())));
+                    debits.add(new Debit(before.free() - step.free(), request.window(), timeOf(step.commit())));
                 else
                     changes.add(new Change(before, step));
                 before = step;
@@ -160,7 +162,7 @@ final class TermsCheck {
             long end = last.window().end();
             List<Debit> answered = debits.stream().filter(debit -> debit.window().end() <= end).toList();
             var race = new Window(startOfRace(last, debits), end);
-            long now = endOf(answered.stream().mapToLong(Debit::day).max().orElseThrow());
+            long now = answered.stream().mapToLong(Debit::time).max().orElseThrow();
             long most = termsDuring(account, race).stream()
                     .flatMap(terms -> clocksOf(account, 0, now)
                             .map(clock -> new Rule(terms, clock, Math.min(now, clock.to()))))
@@ -203,7 +205,7 @@ final class TermsCheck {
         for (Step step : steps) {
             Views.Transaction record = step.commit().transaction();
             boolean isPayment = payments.withId(record.id()) != null;
-            if (isPayment) days.put(record.id(), dayOf(step.commit()));
+            if (isPayment) days.put(record.id(), timeOf(step.commit()) / DAY_MICROS);
             if (isPayment && upgrade.mayBeFromBefore(step.commit())) doubted.add(record.id());
             String payment = step.commit().cause() instanceof Operation.Refund refund
                     ? refund.payment()
@@ -232,16 +234,16 @@ final class TermsCheck {
     /** Each of the terms that may have held within a window, at each time that makes a difference and that it can have been. */
     private List<Rule> rules(String account, Window window) {
         List<Update> sequence = updates.getOrDefault(account, List.of());
-        long first = sequence.stream().filter(update -> update.window().before(window)).mapToLong(Update::day)
-                .reduce(earliestDay(window), Math::max);
-        long last = sequence.stream().filter(update -> window.before(update.window())).mapToLong(Update::day)
-                .reduce(latestDay(window), Math::min);
+        long first = sequence.stream().filter(update -> update.window().before(window)).mapToLong(Update::time)
+                .reduce(earliestTime(window), Math::max);
+        long last = sequence.stream().filter(update -> window.before(update.window())).mapToLong(Update::time)
+                .reduce(latestTime(window), Math::min);
         List<Long> saleDays = books.steps(account).stream()
                 .flatMap(steps -> salesAfter(steps.getLast()).possible().keySet().stream()).toList();
         List<Rule> rules = new ArrayList<>();
-        clocksOf(account, first * DAY_MICROS, endOf(last)).forEach(clock -> {
-            long from = Math.max(clock.from(), first * DAY_MICROS);
-            long to = Math.min(clock.to(), endOf(last));
+        clocksOf(account, first, last).forEach(clock -> {
+            long from = Math.max(clock.from(), first);
+            long to = Math.min(clock.to(), last);
             for (PayoutTerms terms : termsDuring(account, window)) {
                 Stream.concat(Stream.of(from),
                         saleDays.stream().flatMap(day -> Stream.of(terms.delayDays(), terms.reserveDays())
@@ -263,22 +265,18 @@ final class TermsCheck {
         return clock.after(day * DAY_MICROS, days * DAY_MICROS);
     }
 
-    private static long endOf(long day) {
-        return day == Long.MAX_VALUE ? day : (day + 1) * DAY_MICROS - 1;
-    }
-
     /** The home's clock decides. It may have moved to any partition, and each has a clock of its own. */
-    private long earliestDay(Window window) {
+    private long earliestTime(Window window) {
         return journal.partitions().stream().mapToLong(commits -> {
             int earlier = Books.count(commits, commit -> commit.window().before(window));
-            return earlier == 0 ? 0 : dayOf(commits.get(earlier - 1));
+            return earlier == 0 ? 0 : timeOf(commits.get(earlier - 1));
         }).min().orElse(0);
     }
 
-    private long latestDay(Window window) {
+    private long latestTime(Window window) {
         return journal.partitions().stream().mapToLong(commits -> {
             int notLater = Books.count(commits, commit -> !window.before(commit.window()));
-            return notLater == commits.size() ? Long.MAX_VALUE : dayOf(commits.get(notLater));
+            return notLater == commits.size() ? Long.MAX_VALUE : timeOf(commits.get(notLater));
         }).max().orElse(Long.MAX_VALUE);
     }
 
@@ -292,7 +290,7 @@ final class TermsCheck {
         return possible;
     }
 
-    private static long dayOf(Commit commit) {
-        return TimeUnit.SECONDS.toDays(commit.transaction().time().getEpochSecond());
+    private static long timeOf(Commit commit) {
+        return ChronoUnit.MICROS.between(Instant.EPOCH, commit.transaction().time());
     }
 }

@@ -91,6 +91,24 @@ final class TermsCheckTest {
         breaks(TRUE_REFUSALS, notPaidOut(afterALeap(delaying(), "ann"), 540));
     }
 
+    @Test
+    void afterALeapSalesComeOfAgeInTheMiddleOfADay() {
+        holds(tickEverywhere(read(afterHalfADaysLeap(35), 540, 540, 0, 0)));
+        breaks(TERMS, tickEverywhere(read(afterHalfADaysLeap(35), 540, 0, 0, 540)));
+        breaks(TERMS, paidOut(afterHalfADaysLeap(35), 1));
+        holds(read(afterHalfADaysLeap(37), 540, 0, 0, 540));
+        breaks(TERMS, read(afterHalfADaysLeap(37), 540, 540, 0, 0));
+        breaks(TRUE_REFUSALS, notPaidOut(afterHalfADaysLeap(37), 540));
+    }
+
+    private static Story afterHalfADaysLeap(int ledgerHours) {
+        long from = TimeUnit.SECONDS.toMicros(time(3).getEpochSecond());
+        long to = from + TimeUnit.HOURS.toMicros(12);
+        return tick(tick(delaying().pass(1, ledgerHours * 3600), "first", 0), "second", 1)
+                .under(Rules.DEFAULTS.with(List.of(new HomeClock(_ -> true, 0, from, List.of()),
+                        new HomeClock(_ -> true, to, Long.MAX_VALUE, List.of(new HomeClock.Leap(from, to))))));
+    }
+
     /** A day later, which one account's home has taken for a leap and all others for a stop. */
     private static Story afterALeap(Story story, String account) {
         long from = TimeUnit.SECONDS.toMicros(time(3).getEpochSecond());

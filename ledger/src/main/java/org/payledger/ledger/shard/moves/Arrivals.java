@@ -1,5 +1,7 @@
 package org.payledger.ledger.shard.moves;
 
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.protocol.Command;
@@ -112,7 +114,7 @@ public final class Arrivals {
                 case Parcel.OfHome home -> moving.promote(home, move.source());
                 case Parcel.OfGaps gaps -> {
                     inherited.take(gaps.gaps());
-                    if (gaps.leaps() != null) falseTime.allowFor(gaps.leaps());
+                    falseTime.allowFor(Objects.requireNonNullElse(gaps.leaps(), List.of()), gaps.pendingLeap());
                     if (!hasForgottenAsMuch(command)) passed.note(move, keys.horizon());
                 }
                 case Parcel.OfImportedHorizon(long time) -> header.ageing.forgetBefore(time);

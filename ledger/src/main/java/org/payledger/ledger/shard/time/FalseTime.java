@@ -61,8 +61,13 @@ public final class FalseTime {
         set(stored.leaps, owed, ahead > LONG_LEAP_MICROS ? ahead : 0);
     }
 
-    /** Called before another shard's time carries the clock forward. */
-    public void follow(long time) {
+    /**
+     * Called before another shard's time carries the clock forward. A new shard has measured nothing, so it believes the dates, until
+     * the shards that give it accounts {@linkplain #allowFor know better}.
+     */
+    public void follow(long time, Dates dates) {
+        if (header.follows(RuleVersion.V0_9) && header.clock < Ageing.BEFORE_ANY_LEDGER)
+            set(stored.leaps, dates.lagAt(time), 0);
         if (!counts()) return;
         long unowed = Math.max(0, time - header.clock - stored.owedMicros);
         long owed = spend(stored.owedMicros, time);
@@ -83,8 +88,23 @@ public final class FalseTime {
         return stored.leaps;
     }
 
-    public void allowFor(List<Gap> others) {
-        set(Gap.mostOf(stored.leaps, others), stored.owedMicros, stored.aheadMicros);
+    /** The leap that ledger time will take if the dates are confirmed, or null if there is none. */
+    public @Nullable Gap pendingLeap() {
+        long from = header.clock + stored.owedMicros;
+        return stored.aheadMicros > LONG_LEAP_MICROS ? new Gap(from, from + stored.aheadMicros) : null;
+    }
+
+    /** Takes another shard's {@link #leaps} and {@link #pendingLeap}. This one may have taken or be owed a part of that. */
+    public void allowFor(List<Gap> others, @Nullable Gap pending) {
+        List<Gap> known = new ArrayList<>(others);
+        long unowed = 0;
+        if (pending != null) {
+            Gap taken = pending.within(0, header.clock);
+            if (taken.length() > LONG_LEAP_MICROS) known.add(taken);
+            Gap owed = pending.within(header.clock, header.clock + stored.owedMicros);
+            if (owed.length() > LONG_LEAP_MICROS) unowed = owed.length();
+        }
+        set(Gap.mostOf(stored.leaps, known), stored.owedMicros - unowed, stored.aheadMicros + unowed);
     }
 
     /** A shard's first time is no leap. */

@@ -62,6 +62,10 @@ public final class UncheckedStops {
         return hasLongLeap ? LONG_LEAP_MICROS : Long.MAX_VALUE;
     }
 
+    public boolean hasLongLeap() {
+        return hasLongLeap;
+    }
+
     /** Whether no money may move, if ledger time is so far behind the leader's date. */
     public boolean barsWrites(long lagMicros) {
         return hasLongLeap && lagMicros > LONG_LEAP_MICROS && header.follows(RuleVersion.V0_8);
