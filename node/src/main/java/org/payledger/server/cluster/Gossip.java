@@ -195,11 +195,15 @@ public final class Gossip {
 
     /** Whether a time has passed. Throws {@link Unavailable} if a clock that may be wrong would decide. */
     public boolean hasPassed(long micros) {
+        boolean passed = hasPassedWithoutAJump(micros);
+        if ((requireDateMicros() > micros) != passed) throw clocksDisagree();
+        return passed;
+    }
+
+    /** The same, if any jump ahead that is still in doubt is left out. */
+    boolean hasPassedWithoutAJump(long micros) {
         boolean passed = requireMicros() > micros;
-        if (LongStream.concat(LongStream.of(requireDateMicros()), LongStream.of(tooFewClocks()))
-                .anyMatch(other -> (other > micros) != passed)) {
-            throw clocksDisagree();
-        }
+        if (LongStream.of(tooFewClocks()).anyMatch(other -> (other > micros) != passed)) throw clocksDisagree();
         return passed;
     }
 

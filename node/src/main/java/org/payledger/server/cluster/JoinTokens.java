@@ -8,8 +8,11 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Codec;
+import org.payledger.codec.Since;
+import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.Act;
 import org.payledger.ledger.model.Actor;
+import org.payledger.ledger.protocol.Gap;
 import org.payledger.net.Address;
 import org.payledger.server.auth.Secrets;
 import org.payledger.server.cluster.Member.Admission;
@@ -46,8 +49,10 @@ public record JoinTokens(ClusterContext node) {
     /**
      * @param era that of the map when it was made. A later forced quorum may have lost its use or its revocation
      * @param seal empty, unless the token was made before cluster version 7
+     * @param jump one of the clocks that was in doubt when it was made, and so cannot have aged it
      */
-    private record Terms(String hash, long expiresMicros, long era, String seal, boolean revoked) {}
+    private record Terms(String hash, long expiresMicros, long era, String seal, boolean revoked,
+            @Since(9) @Nullable Gap jump) {}
 
     /** The name by which a token is revoked, which is no secret. */
     public static String idOf(String token) {
@@ -58,8 +63,10 @@ public record JoinTokens(ClusterContext node) {
     public CompletableFuture<Long> issue(String token, long lifeMicros, @Nullable Actor actor) {
         List<Act> acts = List.of(new Act(actor, Logged.JOIN_TOKEN_CREATE.action(), idOf(token)));
         return node.register().latest().thenCompose(map -> {
-            var terms = new Terms(Secrets.hash(token), node.gossip().requireMicros() + lifeMicros, map.era(), "",
-                    false);
+            long now = node.gossip().requireMicros();
+            long doubted = node.gossip().doubtedMicros(now);
+            Gap jump = doubted > 0 && map.clusterVersion() >= Gateway.VERSION_9 ? new Gap(now, now + doubted) : null;
+            var terms = new Terms(Secrets.hash(token), now + lifeMicros, map.era(), "", false, jump);
             return node.register().gateway
                     .call(ledger -> ledger.compareAndSet(0, registerOf(idOf(token)), 0, CODEC.encode(terms), acts))
                     .thenApply(_ -> terms.expiresMicros);
@@ -73,7 +80,7 @@ public record JoinTokens(ClusterContext node) {
             if (read.version() == 0) throw new Refused("this cluster has made no token with that id");
             Terms old = CODEC.decode(read.value());
             if (old.revoked) return Chore.DONE;
-            byte[] revoked = CODEC.encode(new Terms(old.hash, old.expiresMicros, old.era, "", true));
+            byte[] revoked = CODEC.encode(new Terms(old.hash, old.expiresMicros, old.era, "", true, null));
             return node.register().gateway
                     .call(ledger -> ledger.compareAndSet(0, registerOf(id), read.version(), revoked, acts))
                     .thenCompose(_ -> revoke(id, actor));
@@ -124,7 +131,7 @@ public record JoinTokens(ClusterContext node) {
             }
             throw new Refused("the token has been used, by node " + earlier.id() + " at " + earlier.url());
         }
-        if (node.gossip().hasPassed(terms.expiresMicros)) throw new Refused("the token has expired");
+        requireUnexpired(terms, map);
         if (map.era() != terms.era)
             throw new Refused("shard 0 has been forced since the token was made, and may have forgotten its use");
         if (!applicant.supports.includes(map.clusterVersion()))
@@ -136,6 +143,20 @@ public record JoinTokens(ClusterContext node) {
         } catch (IllegalArgumentException senseless) {
             throw new Refused(String.valueOf(senseless.getMessage()));
         }
+    }
+
+    /** A jump of the clocks may be a time for which the machines were suspended, so it ages the tokens from before it. */
+    private void requireUnexpired(Terms terms, ClusterMap map) {
+        Gossip gossip = node.gossip();
+        boolean notesJumps = map.clusterVersion() >= Gateway.VERSION_9;
+        if (notesJumps ? gossip.hasPassedWithoutAJump(terms.expiresMicros) : gossip.hasPassed(terms.expiresMicros))
+            throw new Refused("the token has expired");
+        Gap jump = terms.jump;
+        long earlierMicros = jump != null && gossip.requireMicros() < jump.from() + SteadyClock.PROBATION_MICROS
+                ? jump.length()
+                : 0;
+        if (gossip.requireDateMicros() - earlierMicros > terms.expiresMicros)
+            throw new Refused("the clocks have jumped past the token's expiry, so make a new one");
     }
 
     /** A machine that was lost between its join and its start has nothing to hand over. */

@@ -16,8 +16,6 @@ import java.util.Optional;
  */
 public final class TimeDaemon {
     private static final boolean LINUX = "Linux".equals(System.getProperty("os.name"));
-    /** For tests of what a node does with no daemon, on a machine that has one. */
-    private static final boolean IGNORED = Boolean.getBoolean("payledger.ignoreTimeDaemon");
     // The layout of Linux's struct timex on 64-bit machines.
     private static final int TIMEX_BYTES = 208;
     private static final int MAX_ERROR_AT = 24;
@@ -40,7 +38,7 @@ public final class TimeDaemon {
     /** Empty unless a daemon has synchronised the clock. It changes nothing, and needs no privilege. */
     @SuppressWarnings("restricted")
     public static Optional<Reading> read() {
-        if (!LINUX || IGNORED) return Optional.empty();
+        if (!LINUX) return Optional.empty();
         Linker linker = Linker.nativeLinker();
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment timex = arena.allocate(TIMEX_BYTES, Long.BYTES);

@@ -74,9 +74,12 @@ class EarlierReleasesTest {
             List<URI> urls = startOnFreePorts(cluster);
             if (file.getFileName().toString().matches("0\\.[34]\\.0-stopped.zip"))
                 turnKeysOnAfterAnOldForcedQuorum(cluster, urls, archive);
+            assertShows(client(urls, archive.apiKey()), archive);
+            Integer before = ROLLING.get(file.getFileName().toString().replaceFirst("-.*", ""));
+            // Version 7 takes writes with no operator, however long the stop was.
+            if (before != null && before == 7) assertHolds(urls, archive.apiKey(), archive);
             confirmTheDate(urls, cluster);
             assertHolds(urls, archive.apiKey(), archive);
-            Integer before = ROLLING.get(file.getFileName().toString().replaceFirst("-.*", ""));
             if (before != null) {
                 assertThat(versionOf(urls, cluster)).as("it can still go back").isEqualTo(before);
                 TestCluster.Run finalized = TestCluster.command("cluster", "finalize", "--url",
@@ -258,16 +261,22 @@ class EarlierReleasesTest {
         }
     }
 
-    private static void assertHolds(List<URI> urls, String apiKey, ReleaseArchive archive) throws Exception {
-        LedgerClient ledger = client(urls, apiKey);
+    /** Reads need no operator. */
+    private static void assertShows(LedgerClient ledger, ReleaseArchive archive) {
         assertThat(ledger.balances(ledger.snapshot().asOf())).filteredOn(row -> !row.currency().equals(LOAD_CURRENCY))
                 .containsExactlyInAnyOrderElementsOf(archive.balances());
-        for (int i = 0; i < archive.payments().size(); i++) {
-            Payment payment = archive.payments().get(i);
+        for (Payment payment : archive.payments()) {
             // The client that recorded it knew fewer fields.
             assertThat(ledger.payment(payment.id()).orElseThrow()).usingRecursiveComparison()
                     .ignoringExpectedNullFields()
                     .isEqualTo(payment);
+        }
+    }
+
+    private static void assertHolds(List<URI> urls, String apiKey, ReleaseArchive archive) throws Exception {
+        LedgerClient ledger = client(urls, apiKey);
+        assertShows(ledger, archive);
+        for (int i = 0; i < archive.payments().size(); i++) {
             assertThat(ledger.pay("key-" + i, ReleaseArchive.payment(i)).join()).isInstanceOfSatisfying(
                     Outcome.Applied.class, retry -> assertThat(retry.replayed()).isTrue());
         }

@@ -47,11 +47,6 @@ public record TestCluster(LocalCluster nodes) implements AutoCloseable {
         return start(dir, "");
     }
 
-    /** The same, and no time daemon checks its clocks for the operator. */
-    public static TestCluster startWithNoTimeDaemon(Path dir) throws IOException, InterruptedException {
-        return start(dir, "-Dpayledger.ignoreTimeDaemon=true\n");
-    }
-
     /** Writes and starts a cluster whose nodes have the heap of a machine with 1 GB. */
     static TestCluster startSmall(Path dir, int nodes, int shards) throws IOException, InterruptedException {
         LocalCluster.found(dir, nodes, LedgerOptions.withShards(shards), 0, false);

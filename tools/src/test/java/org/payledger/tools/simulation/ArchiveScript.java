@@ -90,16 +90,18 @@ final class ArchiveScript implements AutoCloseable {
         return cluster.running().stream().flatMap(node -> node.report().problems().stream()).toList();
     }
 
-    /** Stops every node, lets days pass for the nodes and for the store, and starts them again. */
+    /** Stops every node, lets days pass, and starts them again. If the nodes and the store differ, the later clocks are wrong. */
     void passDays(int forNodes, int forStore) {
+        int real = Math.min(forNodes, forStore);
         cluster.ids().forEach(id -> {
             script.kill(id);
-            cluster.machine(id).shiftClock(Duration.ofDays(forNodes));
+            cluster.machine(id).shiftClock(Duration.ofDays(forNodes - real));
         });
-        bucket.dateShift = bucket.dateShift.plusDays(forStore);
+        if (real > 0) cluster.scheduler.runFor(Duration.ofDays(real));
+        bucket.dateShift = bucket.dateShift.plusDays(forStore - real);
         cluster.ids().forEach(cluster::start);
         script.awaitWell();
-        if (forNodes > 0) DateConfirmation.give(cluster);
+        if (forNodes > real) DateConfirmation.giveByMistake(cluster);
         script.runFor(15);
     }
 

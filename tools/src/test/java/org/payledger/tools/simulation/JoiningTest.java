@@ -78,6 +78,25 @@ final class JoiningTest {
     }
 
     @Test
+    void aJumpOfTheClocksEndsEarlierTokensAndANewOneWorksAtOnce() {
+        try (var script = new Script(1)) {
+            Applicant machine = script.cluster.applicant(3, true);
+            issue(script, "before");
+            LedgerTimeScript.shiftClocks(script.cluster, Duration.ofDays(2));
+            script.runFor(3);
+            assertRefused(script, "before", machine, "make a new one");
+
+            issue(script, "between");
+            LedgerTimeScript.shiftClocks(script.cluster, Duration.ofDays(2));
+            script.runFor(3);
+            assertRefused(script, "between", machine, "make a new one");
+
+            issue(script, "after");
+            assertThat(done(script, script.node(1).tokens().admit("after", machine))).isCompleted();
+        }
+    }
+
+    @Test
     void aTokenIsRefusedIfItIsUnknownRevokedOrExpiredOrTheReleaseIsOld() {
         try (var script = new Script(1)) {
             Applicant machine = script.cluster.applicant(3, true);

@@ -11,6 +11,7 @@ record KeyExpiry(Cluster cluster, Callers callers, RandomGenerator random) {
     static final Duration RETENTION = Duration.ofMinutes(1);
 
     private static final Duration STEP = Duration.ofSeconds(15);
+    private static final Duration STOP = Duration.ofDays(2);
     /** Time in which a shard has no leader ages no key. */
     private static final Duration ALLOWANCE = Duration.ofMinutes(1);
 
@@ -25,7 +26,10 @@ record KeyExpiry(Cluster cluster, Callers callers, RandomGenerator random) {
         while (latest.sameResult(first)) {
             if (age.compareTo(life.plus(ALLOWANCE)) > 0) throw new AssertionError("A key is still known after " + age);
             if (random.nextInt(4) == 0) restartANode();
-            if (age.isZero() && random.nextBoolean()) restartAllTwoDaysLater();
+            if (age.isZero() && random.nextBoolean()) {
+                stopAllForDays();
+                paidNanos += STOP.toNanos();
+            }
             cluster.scheduler.runFor(STEP);
             latest = callers.await(pay);
             age = Duration.ofNanos(cluster.scheduler.nowNanos() - paidNanos);
@@ -44,10 +48,10 @@ record KeyExpiry(Cluster cluster, Callers callers, RandomGenerator random) {
     }
 
     /** Ledger time follows this once it is confirmed, but no replica has seen it pass. */
-    private void restartAllTwoDaysLater() {
-        cluster.ids().forEach(id -> cluster.machine(id).kill());
-        cluster.ids().forEach(id -> cluster.machine(id).shiftClock(Duration.ofDays(2)));
+    private void stopAllForDays() {
+        cluster.ids().forEach(id -> cluster.machine(id).losePower());
+        cluster.scheduler.runFor(STOP);
         cluster.ids().forEach(cluster::start);
-        DateConfirmation.give(cluster);
+        DateConfirmation.giveIfAsked(cluster);
     }
 }

@@ -19,7 +19,6 @@ import org.payledger.simulator.Scheduler;
 
 /** Changes the cluster as an operator would: through any node, again if no answer comes, and at times twice, late or cut off. */
 final class Operator {
-    private static final Duration LONGEST_DOUBT = Duration.ofMinutes(10);
     private static final int MOST_ADDED = 3;
     private static final int NEW_REGIONS_NODE = 100;
     private static final int MOST_CUT_OFFS = 3;
@@ -32,7 +31,6 @@ final class Operator {
     private int nextName;
     private int shards;
     private int unfinished;
-    private int unfinishedJoins;
     private int cutOffs;
     private boolean hasReplacedRegion;
 
@@ -51,9 +49,7 @@ final class Operator {
         Integer replaces = random.nextInt(3) == 0 ? random.nextInt(cluster.plan.nodes()) : null;
         Consumer<ClusterMap> setUp = map -> memberOf(map, name).ifPresent(member -> cluster.setUp(member, map));
         if (replaces == null && name % 2 == 0 && cluster.map().clusterVersion() == NEWEST) {
-            int before = unfinished;
-            give(node -> join(node, name), setUp.andThen(_ -> unfinishedJoins--));
-            unfinishedJoins += unfinished - before;
+            give(node -> join(node, name), setUp);
         } else {
             // A late repeat would add the address anew if its node had been drained meanwhile.
             command(map -> memberOf(map, name).isPresent() ? map : cluster.adding(map, name, replaces), setUp);
@@ -136,9 +132,6 @@ final class Operator {
     }
 
     void finish() {
-        // No join token is judged while a jump of the clocks is in doubt, so the time for progress starts after that.
-        cluster.await(() -> unfinishedJoins == 0 || cluster.running().stream()
-                .noneMatch(process -> process.node().clock().jumpMicros() > 0), LONGEST_DOUBT);
         cluster.demand("the operator's commands", () -> unfinished == 0);
     }
 
