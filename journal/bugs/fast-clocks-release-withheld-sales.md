@@ -27,7 +27,7 @@ its oldest row as withheld would have been safe, but would have refused right pa
 ## The judge
 
 With no leap in a run, `TermsCheck` judges as it did. Otherwise it goes by the clock and the leaps of the account's own home, where it used to accept any shard's day.
-Bare shards work the leaps out from their own logs, and the shard must have exactly those after every frame (`ExpectedLeaps`). Whole nodes report theirs. They
+Bare shards at first worked the leaps out from their own logs, and [now judge them by the true time](real-stop-taken-for-a-leap.md). Whole nodes report theirs. They
 may have none unless clocks were set ahead, and without them ledger time may not be ahead of the truth unless most machines have rebooted.
 
 Seven errors were planted in turn, and run with bare shards whose dates jump. The first seed caught `delayed` off by one after a leap, `reserved` off by one, a leap that is not noted, and leaps that do not move with a home.

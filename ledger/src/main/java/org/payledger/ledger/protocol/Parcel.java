@@ -28,7 +28,8 @@ public sealed interface Parcel {
      */
     @Tag(4)
     record OfGaps(List<Gap> gaps, @Since(9) @Nullable List<Gap> leaps, @Since(9) @Nullable Gap pendingLeap)
-            implements Parcel {}
+            implements
+                Parcel {}
 
     @Tag(20)
     record OfNotices(KeyHash key, ParkedPage page) implements Parcel {}

@@ -198,7 +198,8 @@ final class BareShard {
             boolean isTaken = answers.hasMore() && Frames.REPLIES.read(answers).equals(Reply.OK);
             if (!isTaken || !(command instanceof Command.Unpack page)) continue;
             for (Parcel parcel : page.parcels()) {
-                if (parcel instanceof Parcel.OfGaps gaps) arrived.add(Objects.requireNonNullElse(gaps.leaps(), List.of()));
+                if (parcel instanceof Parcel.OfGaps gaps)
+                    arrived.add(Objects.requireNonNullElse(gaps.leaps(), List.of()));
             }
         }
         return arrived;

@@ -62,6 +62,7 @@ final class ExpectedLeaps {
 
     /** Whether no sale is older by the present leaps than by others. */
     private boolean covers(List<Gap> others) {
-        return others.stream().allMatch(leap -> Gap.lengthAfter(leaps, leap.from()) >= Gap.lengthAfter(others, leap.from()));
+        return others.stream()
+                .allMatch(leap -> Gap.lengthAfter(leaps, leap.from()) >= Gap.lengthAfter(others, leap.from()));
     }
 }

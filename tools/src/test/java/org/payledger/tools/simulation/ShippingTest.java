@@ -151,7 +151,7 @@ final class ShippingTest {
             }
             script.callers.await(new Operation.OpenAccount(other, "customer", "USD", 0, 0));
             script.runFor(30);
-            assertThat(lagOf(archive).plusDays(1)).as("the dead shard holds the time back")
+            assertThat(lagOf(archive)).as("the dead shard holds the time back")
                     .isBetween(Duration.ofSeconds(30), Duration.ofSeconds(40));
 
             script.start(lost.getFirst());
