@@ -14,6 +14,11 @@ public interface LogRoom {
         return Long.MAX_VALUE;
     }
 
+    /** How much more room copies of some size need, or 0. They take an eighth more, for the log that follows and the first merges. */
+    static long shortBytes(long copiedBytes, long freeBytes) {
+        return Math.max(0, copiedBytes + copiedBytes / 8 - freeBytes);
+    }
+
     /** A tenth of the file system that holds a directory, and nothing that would leave less than a tenth free. */
     static LogRoom on(Path directory) {
         // A FileStore would look for the mount point, which a chroot may hide.

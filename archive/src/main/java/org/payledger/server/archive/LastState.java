@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Arbiter.History;
 import org.payledger.consensus.LogEntry;
 import org.payledger.consensus.LogMark;
+import org.payledger.consensus.LogRoom;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.server.api.Times;
@@ -181,9 +182,9 @@ public final class LastState {
      * @param own a state that the log {@linkplain #goesOnFrom goes on from}, or null to start from the archive's checkpoint
      */
     public Rebuilt rebuild(@Nullable Export own, Path into, LedgerRules rules, SlotMap genesis,
-            RandomGenerator.SplittableGenerator random, Consumer<String> warn) throws IOException {
+            RandomGenerator.SplittableGenerator random, LogRoom room, Consumer<String> warn) throws IOException {
         var workshop = new Replay.Workshop(into.resolveSibling(into.getFileName() + ".replay"), rules, genesis, random,
-                _ -> {}, warn);
+                warn, room);
         try (Replay replay = own == null
                 ? Replay.from(archive, extent.stretch(), extent.checkpoints().getLast(), workshop)
                 : Replay.after(archive, extent, own.mark, own.files, workshop)) {

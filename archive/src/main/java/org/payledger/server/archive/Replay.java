@@ -10,8 +10,10 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.LogEntry;
 import org.payledger.consensus.LogMark;
+import org.payledger.consensus.LogRoom;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.shard.Shard;
@@ -74,12 +76,24 @@ final class Replay implements AutoCloseable {
      * @param directory is emptied first, and deleted afterwards
      * @param copied told of the bytes as they are fetched
      * @param threads fetch the files of a checkpoint
+     * @param room on a disk that replicas are using, or null
      */
     record Workshop(Path directory, LedgerRules rules, SlotMap genesis, RandomGenerator.SplittableGenerator random,
-            LongConsumer copied, Consumer<String> warn, Executor threads) {
+            LongConsumer copied, Consumer<String> warn, Executor threads, @Nullable LogRoom room) {
+        /** For a running node. */
         Workshop(Path directory, LedgerRules rules, SlotMap genesis, RandomGenerator.SplittableGenerator random,
-                LongConsumer copied, Consumer<String> warn) {
-            this(directory, rules, genesis, random, copied, warn, Runnable::run);
+                Consumer<String> warn, LogRoom room) {
+            this(directory, rules, genesis, random, _ -> {}, warn, Runnable::run, room);
+        }
+
+        void requireRoomFor(Checkpoint checkpoint) throws IOException {
+            if (room == null) return;
+            long lacking = LogRoom.shortBytes(checkpoint.files().stream().mapToLong(Checkpoint.File::bytes).sum(),
+                    room.freeBytes());
+            if (lacking > 0) {
+                throw new IOException("the disk lacks room for the archive's checkpoint, by "
+                        + Math.ceilDiv(lacking, 1_000_000) + " MB");
+            }
         }
     }
 
@@ -115,6 +129,7 @@ final class Replay implements AutoCloseable {
             throws IOException {
         Checkpoint checkpoint = archive.checkpoint(stretch, name);
         Disk.deleteTree(workshop.directory());
+        workshop.requireRoomFor(checkpoint);
         Path files = Files.createDirectories(workshop.directory().resolve("checkpoint"));
         String manifest = checkpoint.manifest();
         var shared = new SharedFiles(archive.store(), archive.files());

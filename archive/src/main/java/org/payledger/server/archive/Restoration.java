@@ -107,7 +107,7 @@ public record Restoration(String location, RestorePoint point, List<String> revo
             replay(new ClusterArchive(store, replays.cluster()).shard(shard), replays.shards().get(shard),
                     replays.shards().size(), into,
                     new Replay.Workshop(into.resolveSibling(into.getFileName() + ".replay"), point.rules(),
-                            point.genesis(), random, listener.copied(), listener.warn(), threads));
+                            point.genesis(), random, listener.copied(), listener.warn(), threads, null));
         } else if (shard < point.cuts().size()) {
             SharedFiles.ofBackups(store).fetchAll(point.cuts().get(shard).manifest(), into, threads,
                     listener.copied());

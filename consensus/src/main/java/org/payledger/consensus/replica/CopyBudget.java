@@ -2,6 +2,7 @@ package org.payledger.consensus.replica;
 
 import java.util.HashMap;
 import java.util.Map;
+import org.payledger.consensus.LogRoom;
 
 /** The heap and the disk that all of a node's {@link Transfer}s share. A group has one at a time. Any thread may call it. */
 final class CopyBudget {
@@ -10,9 +11,6 @@ final class CopyBudget {
      * @param lackingBytes what it has yet to write
      */
     private record Use(int source, long askedBytes, long lackingBytes) {}
-
-    /** A copy needs this part of its size more, for the log that follows it and the store's first merges. */
-    private static final int SLACK = 8;
 
     private final long mostAskedBytes;
     private final Map<Integer, Use> uses = new HashMap<>();
@@ -25,7 +23,7 @@ final class CopyBudget {
     synchronized long reserve(int group, int source, long lackingBytes, long freeBytes) {
         uses.remove(group);
         long lacking = lackingBytes + uses.values().stream().mapToLong(Use::lackingBytes).sum();
-        long shortBytes = lackingBytes == 0 ? 0 : Math.max(0, lacking + lacking / SLACK - freeBytes);
+        long shortBytes = lackingBytes == 0 ? 0 : LogRoom.shortBytes(lacking, freeBytes);
         if (shortBytes == 0) uses.put(group, new Use(source, 0, lackingBytes));
         return shortBytes;
     }

@@ -143,8 +143,7 @@ public final class Node {
         cluster.gossip().measure(environment.core(),
                 () -> hosts.all().stream().mapToLong(host -> host.replica().writeNanos()).max().orElse(0));
         archiver = new Archiver(loop, maps, cluster.register(), cluster.gossip(), hosts, network,
-                environment.directory(),
-                environment.archiving(),
+                environment.directory(), environment.consensus().logRoom(), environment.archiving(),
                 background.gateway().calls, volumes, environment.registry());
         inquests = new Inquests(cluster, network, hosts);
         reconciler = new NodeReconciler(cluster, environment.directory(), hosts, inquests);

@@ -16,6 +16,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Arbiter;
+import org.payledger.consensus.LogRoom;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.calls.Calls;
 import org.payledger.ledger.gateway.calls.Unavailable;
@@ -95,8 +96,7 @@ public final class Archiver implements AutoCloseable {
     * @param calls those of a gateway on the same loop
     */
     public Archiver(Loop loop, Maps maps, MapRegister register, Gossip clocks, Hosts hosts, Network network,
-            NodeDirectory directory,
-            Archiving archiving,
+            NodeDirectory directory, LogRoom room, Archiving archiving,
             Calls calls, Volumes volumes, MeterRegistry registry) {
         this.clocks = clocks;
         this.register = register;
@@ -109,8 +109,8 @@ public final class Archiver implements AutoCloseable {
         this.registry = registry;
         archivist = new Archivist(network.self(), loop, directory.archiveUploads());
         check = new ArchiveCheck(loop, maps, volumes, new Silence(loop, archiving.chunkEvery()));
-        copies = new Copies(loop, directory, maps, hosts, check);
-        repairs = new StateRepairs(loop, directory.repairs(), maps, hosts, check);
+        copies = new Copies(loop, directory, room, maps, hosts, check);
+        repairs = new StateRepairs(loop, directory.repairs(), room, maps, hosts, check);
         uses = new ArchiveUses(directory);
         peers = new Peers(loop, maps, hosts, network, volumes, uses);
         arbitration = new Arbitration(check, hosts, peers, new Waiver(directory), archiving.chunkEvery());

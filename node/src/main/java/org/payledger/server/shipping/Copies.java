@@ -13,6 +13,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.payledger.consensus.LogRoom;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.runtime.Loop;
 import org.payledger.server.api.Times;
@@ -43,15 +44,19 @@ final class Copies {
 
     private final Loop loop;
     private final NodeDirectory directory;
+    private final LogRoom room;
     private final Maps maps;
     private final Hosts hosts;
     private final ArchiveCheck check;
     private final Set<Integer> busy = new HashSet<>();
     private boolean looking;
+    /** Whether it has deleted what an earlier process left. */
+    private volatile boolean isCleared;
 
-    Copies(Loop loop, NodeDirectory directory, Maps maps, Hosts hosts, ArchiveCheck check) {
+    Copies(Loop loop, NodeDirectory directory, LogRoom room, Maps maps, Hosts hosts, ArchiveCheck check) {
         this.loop = loop;
         this.directory = directory;
+        this.room = room;
         this.maps = maps;
         this.hosts = hosts;
         this.check = check;
@@ -61,7 +66,13 @@ final class Copies {
     void look() {
         if (looking) return;
         looking = true;
-        loop.offload(Loop.Workers.URGENT, () -> CopyRequest.waitingIn(directory)).whenComplete((shards, _) -> {
+        int shardCount = maps.current().placements().size();
+        loop.offload(Loop.Workers.URGENT, () -> {
+            for (int shard = 0; !isCleared && shard < shardCount; shard++)
+                Disk.deleteTree(directory.archiveCopy(shard));
+            isCleared = true;
+            return CopyRequest.waitingIn(directory);
+        }).whenComplete((shards, _) -> {
             looking = false;
             if (shards != null) shards.stream().filter(busy::add).forEach(this::serve);
         });
@@ -84,8 +95,11 @@ final class Copies {
             return Stage.FAILED;
         }).thenComposeAsync(stage -> loop.offload(Loop.Workers.URGENT, () -> {
             news.forEach(LOG::warn);
-            request.answer(new CopyRequest.Answer(stage, news.stream().distinct().toList()));
-            Disk.deleteTree(work);
+            try {
+                Disk.deleteTree(work);
+            } finally {
+                request.answer(new CopyRequest.Answer(stage, news.stream().distinct().toList()));
+            }
             return true;
         }), loop).whenComplete((_, _) -> busy.remove(shard));
     }
@@ -191,7 +205,7 @@ final class Copies {
         CompletableFuture<Boolean> fromOwnState(LastState state) {
             Path files = work.resolve("own");
             return loop.offload(Loop.Workers.URGENT, () -> {
-                Disk.deleteTree(files);
+                Disk.deleteTree(work);
                 return true;
             }).thenCompose(_ -> host.export(files))
                     .thenComposeAsync(own -> own
@@ -209,7 +223,7 @@ final class Copies {
             return loop.offload(Loop.Workers.URGENT, () -> {
                 request.answer(new CopyRequest.Answer(CopyRequest.Stage.FETCHING, List.of()));
                 Disk.deleteTree(checkpoint);
-                return state.rebuild(own, checkpoint, map.rules(), map.genesis(), random,
+                return state.rebuild(own, checkpoint, map.rules(), map.genesis(), random, room,
                         warning -> news.add(warning + "."));
             }).thenCompose(
                     rebuilt -> host.replica().appliedLog().adopt(rebuilt.mark(), checkpoint).thenApplyAsync(adopted -> {

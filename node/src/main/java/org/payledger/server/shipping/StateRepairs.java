@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.payledger.consensus.LogRoom;
 import org.payledger.runtime.Loop;
 import org.payledger.server.archive.ArchiveSettings;
 import org.payledger.server.archive.LiveCopy;
@@ -48,15 +49,17 @@ final class StateRepairs {
 
     private final Loop loop;
     private final Path work;
+    private final LogRoom room;
     private final Maps maps;
     private final Hosts hosts;
     private final ArchiveCheck check;
     private final Map<Integer, Case> cases = new ConcurrentSkipListMap<>();
     private boolean busy = true;
 
-    StateRepairs(Loop loop, Path work, Maps maps, Hosts hosts, ArchiveCheck check) {
+    StateRepairs(Loop loop, Path work, LogRoom room, Maps maps, Hosts hosts, ArchiveCheck check) {
         this.loop = loop;
         this.work = work;
+        this.room = room;
         this.maps = maps;
         this.hosts = hosts;
         this.check = check;
@@ -117,7 +120,7 @@ final class StateRepairs {
     private CompletableFuture<Boolean> repair(Case known, ArchiveSettings archive) {
         var copy = new LiveCopy(check.at(archive.location()).shard(known.host.number()), maps.current().rules(),
                 maps.current().genesis(),
-                new SplittableRandom(loop.random().nextLong()));
+                new SplittableRandom(loop.random().nextLong()), room);
         Path checkpoint = work.resolve("state");
         known.logWantedAfter = 0;
         return loop.offload(Loop.Workers.BACKGROUND, () -> {

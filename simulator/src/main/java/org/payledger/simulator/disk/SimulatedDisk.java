@@ -38,6 +38,7 @@ public final class SimulatedDisk {
     private BooleanSupplier unreadable = () -> false;
     private Change.Watcher watcher = (_, _) -> true;
     private boolean full;
+    private long freeBytes = Long.MAX_VALUE;
     private int operationsToCrash;
     private @Nullable Runnable crash;
     private boolean crashed;
@@ -49,6 +50,15 @@ public final class SimulatedDisk {
     public SimulatedDisk(RandomGenerator random, BooleanSupplier onLoop) {
         this.random = random;
         this.onLoop = onLoop;
+    }
+
+    /** What the disk says that it has free. It fails no write. */
+    public long freeBytes() {
+        return freeBytes;
+    }
+
+    public void setFreeBytes(long bytes) {
+        freeBytes = bytes;
     }
 
     public Path root() {

@@ -3,6 +3,9 @@ package org.payledger.tools.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,6 +22,7 @@ import org.payledger.server.shipping.ArchiveChanges;
 import org.payledger.server.shipping.ArchiveTerms;
 import org.payledger.server.shipping.CopyRequest;
 import org.payledger.server.shipping.CopyRequest.Stage;
+import org.payledger.simulator.disk.SimulatedDisk;
 
 /** Node 2 is down while a second deposit is archived, and is then the only survivor. */
 final class ForcedArchiveTest {
@@ -60,6 +64,43 @@ final class ForcedArchiveTest {
                 archive.store.flipBit(name, new SplittableRandom(1));
         }
         assertForcedWith(2);
+    }
+
+    @Test
+    void itDoesSoTooIfItsDiskHasNoRoomForTheCheckpoint() throws IOException {
+        uploadACheckpoint();
+        payAndLoseTheOthers();
+        SimulatedDisk disk = script.cluster.machine(2).disk();
+        disk.setFreeBytes(0);
+        List<Path> downloads = new ArrayList<>();
+        disk.watch((_, path) -> !path.toString().contains(".replay/checkpoint/") || downloads.add(path));
+        assertForcedWith(2);
+        assertThat(downloads).isEmpty();
+    }
+
+    @Test
+    void aNewDiskWithNoRoomForTheCheckpointSaysHowMuchItLacks() throws IOException {
+        uploadACheckpoint();
+        archive.deposit();
+        script.runFor(12);
+        script.kill(0, 1);
+        SimulatedDisk disk = script.cluster.machine(2).disk();
+        disk.setFreeBytes(0);
+        script.cluster.erase(2);
+        script.start(2);
+        CopyRequest.Answer answer = archive.ask(2, 0);
+        assertThat(answer.stage()).isEqualTo(Stage.FAILED);
+        assertThat(answer.news().getLast()).contains("lacks room for the archive's checkpoint, by 1 MB");
+        disk.setFreeBytes(1_000_000_000);
+        assertForcedWith(2);
+    }
+
+    @Test
+    void aStartDeletesWhatAnInterruptedFetchHasLeft() throws IOException {
+        Path left = Files.createDirectories(NodeProcess.directoryOn(script.cluster.machine(2).disk()).archiveCopy(0));
+        script.start(2);
+        script.runFor(5);
+        assertThat(Files.exists(left)).isFalse();
     }
 
     @Test
@@ -240,6 +281,14 @@ final class ForcedArchiveTest {
         assertRefused("has not caught up");
         script.terms = ArchiveTerms.WITHOUT;
         assertForcedWith(2);
+    }
+
+    /** Node 2 is down afterwards too. */
+    private void uploadACheckpoint() {
+        script.start(2);
+        archive.passDays(1, 1);
+        script.awaitWell();
+        script.kill(2);
     }
 
     private void payAndLoseTheOthers() {
