@@ -33,6 +33,8 @@ final class Leadership {
     private final Map<Integer, Integer> predecessors = new TreeMap<>();
     /** When each of the joining nodes first had the log. */
     private final Map<Integer, Long> hadLogAt = new TreeMap<>();
+    /** The joining nodes that keep another lineage, each with when it first said so. */
+    private final Map<Integer, Long> refusedAt = new TreeMap<>();
     private @Nullable CompletableFuture<Void> handOver;
     private long askedAt;
 
@@ -54,6 +56,11 @@ final class Leadership {
     CompletableFuture<Void> add(int node, int predecessor) {
         predecessors.put(node, predecessor);
         return joining.computeIfAbsent(node, _ -> new CompletableFuture<>()).copy();
+    }
+
+    /** An even number of voters may need a learner's answer, so a node that will give none must not stay one. */
+    void refusedBy(int node) {
+        if (joining.containsKey(node)) refusedAt.putIfAbsent(node, askedAt);
     }
 
     CompletableFuture<Void> remove(int node) {
@@ -104,6 +111,12 @@ final class Leadership {
     private void advance(int node, Membership members, long now) {
         if (members.voters().contains(node)) {
             Objects.requireNonNull(joining.remove(node)).complete(null);
+        } else if (refusedAt.containsKey(node)) {
+            if (members.learners().contains(node)) leader.changeMembers(members.removing(node));
+            else if (now - Objects.requireNonNull(refusedAt.get(node)) > PATIENCE_NANOS) {
+                refusedAt.remove(node);
+                fail(joining.remove(node), "node " + node + " holds the group from another forced quorum");
+            }
         } else if (!members.learners().contains(node)) {
             hadLogAt.remove(node);
             leader.changeMembers(members.adding(node));

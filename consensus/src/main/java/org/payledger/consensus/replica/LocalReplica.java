@@ -377,7 +377,7 @@ final class LocalReplica<A> implements Replica<A> {
             origin = opened.origin();
             lookedAtMicros = clock.wallMicros();
             forceRequest.reopened(opened.hadForceRequests());
-            begun.lookout.recall(opened.bars(), begun.raft);
+            begun.lookout.recall(opened, begun);
             if (chosen instanceof Plan.Begin(ForceRequest given))
                 forceRequest.requestForce(given, begun.raft.log().last(), clock.wallMicros() - opening.nowMicros(),
                         now);

@@ -1,8 +1,10 @@
 package org.payledger.consensus.replica;
 
+import java.util.Collection;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -29,12 +31,16 @@ final class Lookout {
     private static final String ADOPTED = "it holds the archive's copy, which serves only by a force request. Run"
             + " `payledger cluster force-quorum` again, or bring the lost nodes back";
     private static final String RIVALS = "other nodes hold the shard from another forced quorum";
+    private static final String YIELDED = "it has seen the shard served from another forced quorum, which is later by its date."
+            + " Start those nodes. If they are gone for good, run `payledger cluster force-quorum` again";
 
     private final Site site;
     private final Jobs jobs;
 
     /** Those on the disk. */
     private final Set<Bar> bars = EnumSet.noneOf(Bar.class);
+    /** It is on the disk too. */
+    private @Nullable Lineage yieldedTo;
     private boolean storing;
     private List<Integer> rivals = List.of();
     private @Nullable String objection;
@@ -68,9 +74,23 @@ final class Lookout {
         return rivals;
     }
 
-    void recall(Set<Bar> stored, Raft raft) {
-        bars.addAll(stored);
-        if (!bars.isEmpty()) raft.suspend();
+    void recall(Opening.Opened opened, Run<?> run) {
+        bars.addAll(opened.bars());
+        yieldedTo = opened.yieldedTo().filter(run.lineage::disputes).orElse(null);
+        if (!bars.isEmpty() || yieldedTo != null) run.raft.suspend();
+    }
+
+    /**
+     * Says that a lineage which its own {@linkplain Lineage#disputes disputes} has a leader, while its own has none. It keeps its files,
+     * but no longer stands without a force request. So it need not hold up that lineage's next election.
+     */
+    void yieldTo(Lineage serving, Run<?> run) {
+        storeYielding(serving, () -> run.handle(run.raft::suspend));
+    }
+
+    /** What it tells the lookouts of other nodes. */
+    Lineage lineageShown(Run<?> run) {
+        return yieldedTo == null || run.raft.leader() != Raft.NOBODY ? run.lineage : yieldedTo;
     }
 
     void tend(Run<?> run, long now) {
@@ -81,6 +101,7 @@ final class Lookout {
             askAt = now + INTRODUCTION_NANOS;
             announceFrom = now + Abstention.ABSENCE_NANOS;
             store(Bar.ADOPTED, false);
+            storeYielding(null, () -> {});
         }
         store(Bar.SUSPENDED, raft.isSuspended());
         raft.oweAnnouncement(now >= announceFrom && fenceStatusOf(site, run.lineage) != Arbiter.FenceStatus.NOT_KEPT);
@@ -104,14 +125,13 @@ final class Lookout {
                         .thenAccept(answer -> found.put(node, Wire.LINEAGES.read(new Decoder(answer)))))
                 .toArray(CompletableFuture<?>[]::new)).exceptionally(_ -> null);
         // The arbiter announces an election that it agrees to, so it is asked last.
-        answers.thenComposeAsync(_ -> bars.contains(Bar.ADOPTED)
-                || found.values().stream().anyMatch(theirs -> isRival(theirs, run.lineage))
-                        ? CompletableFuture.completedFuture(Optional.of(bars.contains(Bar.ADOPTED) ? ADOPTED : RIVALS))
-                        : site.roster().arbiter().objectionToElecting(site.group(), historyOf(run.lineage), isFirst),
+        answers.thenComposeAsync(_ -> ownObjection(found.values(), run.lineage)
+                .map(own -> CompletableFuture.completedFuture(Optional.of(own)))
+                .orElseGet(() -> site.roster().arbiter().objectionToElecting(site.group(), historyOf(run.lineage), isFirst)),
                 site.loop())
                 .thenAcceptAsync(objected -> run.handle(() -> {
                     asking = false;
-                    objection = objected.orElse(null);
+                    objection = yieldedTo != null ? YIELDED : objected.orElse(null);
                     if (objection != null) askAt = now + site.timing().solitude();
                     found.values().removeIf(theirs -> !isRival(theirs, run.lineage));
                     rivals = List.copyOf(found.keySet());
@@ -119,6 +139,12 @@ final class Lookout {
                     if (isBrief) raft.glanced();
                     else if (rivals.isEmpty() && asked.containsAll(audience(run))) raft.allowUnsureVotes();
                 }), site.loop());
+    }
+
+    private Optional<String> ownObjection(Collection<Lineage> found, Lineage own) {
+        if (bars.contains(Bar.ADOPTED)) return Optional.of(ADOPTED);
+        if (yieldedTo != null) return Optional.of(YIELDED);
+        return found.stream().anyMatch(theirs -> isRival(theirs, own)) ? Optional.of(RIVALS) : Optional.empty();
     }
 
     private void announce(Run<?> run, long now) {
@@ -138,6 +164,16 @@ final class Lookout {
             if (holds) bars.add(bar);
             else
                 bars.remove(bar);
+        });
+    }
+
+    private void storeYielding(@Nullable Lineage to, Runnable then) {
+        if (storing || Objects.equals(yieldedTo, to)) return;
+        storing = true;
+        jobs.perform(Loop.Workers.URGENT, () -> site.directory().noteYielding(to), () -> {
+            storing = false;
+            yieldedTo = to;
+            then.run();
         });
     }
 

@@ -3,6 +3,7 @@ package org.payledger.consensus.replica;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -70,7 +71,7 @@ record Opening(Site site, long nonce, int generation, long nowMicros, long start
 
     /** Files whose checkpoint the state machine has loaded, and whose log it has applied up to an index. */
     record Opened(ReplicaFiles files, long applied, boolean sure, Origin origin, boolean hadForceRequests,
-            Set<Bar> bars) {}
+            Set<Bar> bars, Optional<Lineage> yieldedTo) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(Opening.class);
 
@@ -136,6 +137,7 @@ record Opening(Site site, long nonce, int generation, long nowMicros, long start
                 directory.forceRequests().forgetIds();
                 for (Bar bar : Bar.values())
                     bar.set(directory, false);
+                directory.noteYielding(null);
                 // The force request has made this log the whole truth.
                 site.freshnessMarker().vouch(files.log(), generation, nowMicros);
                 sure = true;
@@ -153,7 +155,7 @@ record Opening(Site site, long nonce, int generation, long nowMicros, long start
             }
             return new Opened(files, applied.orElse(checkpoint.index()), sure, directory.origin().read(site.self()),
                     directory.forceRequests().hasIds(),
-                    Bar.in(directory));
+                    Bar.in(directory), directory.yieldedTo());
         } catch (IOException | RuntimeException e) {
             files.close();
             throw e;

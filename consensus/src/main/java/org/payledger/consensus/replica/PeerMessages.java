@@ -28,7 +28,11 @@ final class PeerMessages {
         Message message = packet.message();
         Lineage lineage = replica.lineage();
         Run<?> running = replica.run();
-        if (packet.lineage().overrules(lineage) && !packet.overrules(lineage)) return;
+        if (packet.lineage().overrules(lineage) && !packet.overrules(lineage)) {
+            Leadership leadership = running == null ? null : running.serving();
+            if (leadership != null) leadership.refusedBy(from);
+            return;
+        }
         if (running == null) {
             if (message == null) return;
             if (packet.lineage().equals(lineage)) rescue.receive(from, lineage, message);
@@ -40,6 +44,8 @@ final class PeerMessages {
         } else if (lineage.overrules(packet.lineage())) {
             boolean led = running.raft.leader() != Raft.NOBODY;
             if (packet.isFromLeader() && joinIfStray(running, packet.lineage(), false)) return;
+            if (packet.isFromLeader() && !led && lineage.disputes(packet.lineage()))
+                running.lookout.yieldTo(packet.lineage(), running);
             // Hearsay does not set a survivor's copy aside, since nobody may hold that lineage any more.
             if (message != null && !(hasOnlyHearsay(running) && packet.lineage().forcedQuorums() > 0))
                 site.send(from, Wire.Packet.overruling(lineage, led));
@@ -64,7 +70,7 @@ final class PeerMessages {
             }
             case Request.Compare _ -> run == null
                     ? Jobs.refusal(LocalReplica.NOT_RUNNING)
-                    : CompletableFuture.completedFuture(Wire.LINEAGES.encode(lineage));
+                    : CompletableFuture.completedFuture(Wire.LINEAGES.encode(run.lookout.lineageShown(run)));
             case Request.Release _ -> {
                 forceRequest.releasedBy(from);
                 yield answer(Request.Answer.AGREED);

@@ -141,6 +141,21 @@ public final class ReplicaDirectory {
         Disk.sync(root);
     }
 
+    /** The lineage that it has {@linkplain Lookout#yieldTo yielded} to. One that cannot be read only makes that lineage wait. */
+    Optional<Lineage> yieldedTo() throws IOException {
+        if (Files.notExists(yieldedFile())) return Optional.empty();
+        try {
+            return Optional.of(Wire.LINEAGES.decode(LINEAGE_FILE.read(yieldedFile())));
+        } catch (DamagedStore | UnreadableFile _) {
+            return Optional.empty();
+        }
+    }
+
+    void noteYielding(@Nullable Lineage to) throws IOException {
+        if (to != null) LINEAGE_FILE.write(yieldedFile(), Wire.LINEAGES.encode(to));
+        else if (Files.deleteIfExists(yieldedFile())) Disk.sync(root);
+    }
+
     /** Replaces the replica with an empty one that is marked as damaged. Its files stay until it has caught up. */
     void renew(int node, Lineage lineage, long logId) throws IOException {
         String suffix = "-" + Long.toHexString(logId);
@@ -296,6 +311,10 @@ public final class ReplicaDirectory {
 
     private Path lineageFile() {
         return root.resolve("lineage");
+    }
+
+    private Path yieldedFile() {
+        return root.resolve("yielded");
     }
 
     private Path verdict() {

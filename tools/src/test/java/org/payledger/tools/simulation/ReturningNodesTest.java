@@ -12,7 +12,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.payledger.consensus.Consensus;
 import org.payledger.server.cluster.ClusterMap;
-import org.payledger.testkit.KnownIssue;
 import org.payledger.tools.chaos.history.Operation.OpenAccount;
 import org.payledger.tools.chaos.history.Operation.Transfer;
 
@@ -73,12 +72,37 @@ final class ReturningNodesTest {
         assertThat(script.callers.await(deposit("order")).replayed()).isTrue();
     }
 
-    /** They cannot tell it from a later survivor whose clock was behind, beside which they must not serve. */
     @Test
-    @KnownIssue(symptom = "the leaders while nodes \\[1, 2] hold the shard from another forced quorum.*not to be empty")
     void aShardRecoversFromALossOfPowerBesideAnEarlierSurvivorThatWasForcedMoreOften() {
         losePowerBesideAnEarlierSurvivor();
-        assertThat(cluster.leadersOf(0)).as("the leaders while %s", script.problem(0, 0)).isNotEmpty();
+        assertThat(cluster.leadersOf(0)).as("the leaders while %s", script.problem(0, 0)).isNotEmpty().doesNotContain(0);
+        assertKept(List.of(deposit("order")));
+    }
+
+    /** Nobody can tell it from a later survivor whose clock was behind, beside which they must not serve. */
+    @Test
+    void nobodyLeadsBesideSuchASurvivorThatHasNeverSeenTheOthersServe() {
+        losePowerAndStartAnEarlierSurvivorToo();
+        assertThat(cluster.leadersOf(0)).isEmpty();
+        emptyTheEarlierSurvivor();
+        assertKept(List.of(deposit("order")));
+    }
+
+    @Test
+    void suchASurvivorThatHasSeenTheOthersServeLeadsAgainOnlyByAForceRequest() {
+        losePowerBesideAnEarlierSurvivor();
+        script.kill(1, 2);
+        for (int lost : List.of(1, 2)) {
+            cluster.invariants.excuseLoss(lost);
+            cluster.erase(lost);
+        }
+        script.start(1, 2);
+        script.runFor(30);
+        assertThat(cluster.leadersOf(0)).isEmpty();
+        assertThat(script.problem(0, 0)).contains("has seen the shard served from another forced quorum");
+
+        script.forceWithMap(0, 0);
+        script.awaitWell();
     }
 
     @Test
@@ -174,13 +198,12 @@ final class ReturningNodesTest {
 
     @Test
     void neitherSuchASurvivorNorThePresentOneIsForcedWhileTheOtherRuns() {
-        losePowerBesideAnEarlierSurvivor();
+        losePowerAndStartAnEarlierSurvivorToo();
         for (int node : List.of(0, 2)) {
             script.requestForceWithMap(node, 0);
             script.assertDeclined(node, 0, "Stop whichever nodes the latest force request took for gone");
         }
         script.kill(0);
-        script.forceWithMap(2, 0);
         assertKept(List.of(deposit("order")));
     }
 
@@ -225,13 +248,26 @@ final class ReturningNodesTest {
     }
 
     private void losePowerBesideAnEarlierSurvivor() {
+        serveWithoutAnEarlierSurvivor();
+        script.start(0);
+        script.runFor(5);
+        losePowerAndStartAll();
+    }
+
+    private void losePowerAndStartAnEarlierSurvivorToo() {
+        serveWithoutAnEarlierSurvivor();
+        losePowerAndStartAll();
+    }
+
+    private void serveWithoutAnEarlierSurvivor() {
         forceOneNodeTwiceAndThenAnother();
         script.start(1);
         script.callers.await(deposit("order"));
         script.runFor(30);
         cluster.invariants.forgetStates(0, 1);
-        script.start(0);
-        script.runFor(5);
+    }
+
+    private void losePowerAndStartAll() {
         cluster.ids().forEach(id -> cluster.machine(id).losePower());
         script.start(0, 1, 2);
         script.runFor(30);
