@@ -9,7 +9,6 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.payledger.ledger.gateway.calls.Applicant;
-import org.payledger.ledger.gateway.calls.ShardPort;
 import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.gateway.notices.Delivery;
 import org.payledger.ledger.model.AccountDefinition;
@@ -30,7 +29,7 @@ final class AdmittedWritesTest extends LedgerScript {
     private boolean shedsReads;
     private int silentShard = -1;
 
-    private final Gateway node = new Gateway(new ShardPort() {
+    private final Gateway node = new Gateway(new ForwardingPort(port) {
         @Override
         public Applicant.@Nullable Ticket admit(int shard, int other, int bytes, Applicant applicant) {
             events.add(shard + " and " + other);
@@ -50,21 +49,6 @@ final class AdmittedWritesTest extends LedgerScript {
         @Override
         public CompletableFuture<byte[]> sendToFinish(int shard, byte[] queries) {
             return port.send(shard, Access.READ, queries);
-        }
-
-        @Override
-        public CompletableFuture<byte[]> delegate(int slot, byte[] request) {
-            return port.delegate(slot, request);
-        }
-
-        @Override
-        public void soon(Runnable task) {
-            port.soon(task);
-        }
-
-        @Override
-        public void after(long delayMillis, Runnable task) {
-            port.after(delayMillis, task);
         }
     }, gateway.rules(), world::map);
 

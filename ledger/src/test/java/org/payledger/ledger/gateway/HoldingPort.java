@@ -10,7 +10,7 @@ import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.Query;
 
 /** A port that keeps one chosen frame back, so that a test can decide what happens before it arrives. */
-final class HoldingPort implements ShardPort {
+final class HoldingPort extends ForwardingPort {
     /** How many frames each shard has been sent. */
     final int[] frames = new int[4];
     /** The last request for a sweeper. */
@@ -21,7 +21,6 @@ final class HoldingPort implements ShardPort {
     int silent = -1;
     boolean sweepsAlone;
 
-    private final ShardPort port;
     private Predicate<Object> wanted = _ -> false;
     private int wantedShard;
     private boolean onlyReply;
@@ -29,7 +28,7 @@ final class HoldingPort implements ShardPort {
     private CompletableFuture<Runnable> held = new CompletableFuture<>();
 
     HoldingPort(ShardPort port) {
-        this.port = port;
+        super(port);
     }
 
     /** Holds the next frame to a shard whose first message matches. The future gives what lets it go. */
@@ -65,36 +64,26 @@ final class HoldingPort implements ShardPort {
         if (shard == 2 && first instanceof Query.SharesOf(var accounts)) swept += accounts.size();
         if (shard == silent) return CompletableFuture.failedFuture(Unavailable.ofSilent(shard));
         if (first instanceof Command.Dated dated) first = dated.command();
-        if (held.isDone() || shard != wantedShard || !wanted.test(first)) return port.send(shard, access, frame);
+        if (held.isDone() || shard != wantedShard || !wanted.test(first)) return next.send(shard, access, frame);
         CompletableFuture<Boolean> released = new CompletableFuture<>();
         CompletableFuture<Runnable> holder = held;
         // After a pause, so that the frames that were sent with it have arrived.
-        port.after(20, () -> holder.complete(() -> released.complete(true)));
+        next.after(20, () -> holder.complete(() -> released.complete(true)));
         wanted = _ -> false;
         if (refuses) return CompletableFuture.failedFuture(new Unavailable("the shard answers slowly", true));
         return onlyReply
-                ? port.send(shard, access, frame).thenCombine(released, (reply, _) -> reply)
-                : released.thenCompose(_ -> port.send(shard, access, frame));
+                ? next.send(shard, access, frame).thenCombine(released, (reply, _) -> reply)
+                : released.thenCompose(_ -> next.send(shard, access, frame));
     }
 
     @Override
     public CompletableFuture<byte[]> delegate(int slot, byte[] request) {
         delegated = request;
-        return port.delegate(slot, request);
+        return next.delegate(slot, request);
     }
 
     @Override
     public int sharedFromParts() {
-        return sweepsAlone ? Integer.MAX_VALUE : port.sharedFromParts();
-    }
-
-    @Override
-    public void soon(Runnable task) {
-        port.soon(task);
-    }
-
-    @Override
-    public void after(long delayMillis, Runnable task) {
-        port.after(delayMillis, task);
+        return sweepsAlone ? Integer.MAX_VALUE : next.sharedFromParts();
     }
 }

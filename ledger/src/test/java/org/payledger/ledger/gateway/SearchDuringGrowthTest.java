@@ -46,28 +46,12 @@ final class SearchDuringGrowthTest {
     }
 
     private ShardPort holdingBack(int slow, CompletableFuture<Void> released) {
-        ShardPort port = world.newPort();
-        return new ShardPort() {
+        return new ForwardingPort(world.newPort()) {
             @Override
             public CompletableFuture<byte[]> send(int shard, Access access, byte[] frame) {
                 return shard == slow
-                        ? released.thenCompose(_ -> port.send(shard, access, frame))
-                        : port.send(shard, access, frame);
-            }
-
-            @Override
-            public CompletableFuture<byte[]> delegate(int slot, byte[] request) {
-                return port.delegate(slot, request);
-            }
-
-            @Override
-            public void soon(Runnable task) {
-                port.soon(task);
-            }
-
-            @Override
-            public void after(long delayMillis, Runnable task) {
-                port.after(delayMillis, task);
+                        ? released.thenCompose(_ -> next.send(shard, access, frame))
+                        : next.send(shard, access, frame);
             }
         };
     }
