@@ -94,8 +94,8 @@ public interface EventList {
         return 1;
     }
 
-    /** Whether shard 0 alone remembers which accounts are to be read. */
-    default boolean isRememberedByFirstShard() {
+    /** Whether the processor may have an account that is not being read, as after a loss of shard 0. It blocks. */
+    default boolean mayLackAccounts() {
         return false;
     }
 

@@ -1,6 +1,7 @@
 package org.payledger.server.healing;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,13 +40,20 @@ public final class Healer implements AutoCloseable {
         var losses = new Losses(host);
         int quick = config.quickSecondsOrDefault();
         int backfill = Math.max(thorough, config.backfillSecondsOrDefault());
-        for (Pass.Plan plan : List.of(new Pass.Plan("thorough", false, thorough, backfill, readers, false, list::pause),
-                new Pass.Plan("quick", true, quick, Math.max(quick, thorough), readers, false, list::pause))) {
+        for (Pass.Plan plan : List.of(
+                new Pass.Plan("thorough", false, thorough, backfill, readers, false, list::pause, null),
+                new Pass.Plan("quick", true, quick, Math.max(quick, thorough), readers, false, list::pause, null))) {
             passes.add(new Pass(plan, list, host, allowance, losses));
         }
-        for (Sweep sweep : Sweep.over(list)) {
+        List<Sweep> sweeps = Sweep.over(list);
+        for (int index = 0; index < sweeps.size(); index++) {
+            Sweep sweep = sweeps.get(index);
+            // The first sweep lets an event wait for its payment, so it must not meet one whose wait has ended.
+            Duration oldest = sweeps.get(Math.min(index + 1, sweeps.size() - 1)).age()
+                    .minus(sweep.equals(Sweep.FIRST) ? sweep.rest() : Duration.ZERO);
             var plan = new Pass.Plan(sweep.name(), true, Math.toIntExact(sweep.age().toSeconds()), backfill, readers,
-                    true, () -> allowance.stretch(sweep.rest()));
+                    true, () -> allowance.stretch(sweep.rest()),
+                    new Pass.Span(passes.getFirst(), oldest, sweep.rest()));
             passes.add(
                     new Pass(plan, list.forSweep(host.ledger(), !sweep.equals(Sweep.FIRST)), host, allowance, losses));
         }

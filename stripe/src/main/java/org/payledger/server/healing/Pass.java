@@ -55,9 +55,18 @@ final class Pass implements Runnable {
      * @param backfillSeconds the age at which it starts, if it has no position yet
      * @param restsFirst whether its very first round waits for a rest, since another pass reads the same events
      * @param rest the least time between two rounds once it has caught up
+     * @param span present for a sweep
      */
     record Plan(String name, boolean undeliveredOnly, int lagSeconds, int backfillSeconds, int readers,
-            boolean restsFirst, Supplier<Duration> rest) {}
+            boolean restsFirst, Supplier<Duration> rest, @Nullable Span span) {}
+
+    /**
+     * The ages that a sweep reads again while the thorough pass finds no event. See {@link #rereadQuietWindows}.
+     *
+     * @param oldest the age at which the next sweep takes over
+     * @param widest a wider window would leave more doubt of its events' times than the sweep's own rounds do
+     */
+    record Span(Pass thorough, Duration oldest, Duration widest) {}
 
     private record Failure(Moment since, Moment last, int count, String cause) {}
 
@@ -75,7 +84,7 @@ final class Pass implements Runnable {
     private final Counter failures;
     private final List<Reading> inHand = new ArrayList<>();
     private long windowSeconds = MAX_WINDOW_SECONDS;
-    private long quietSince;
+    private volatile long quietSince;
     private long gapListedUpTo;
     private Moment rereadQuiet;
     /** Where the last window ends that is left to the revisits. */
@@ -209,7 +218,7 @@ final class Pass implements Runnable {
 
     private boolean isDue() {
         Moment rest = caughtUp;
-        return rest == null
+        return rest == null || (plan.span != null && isDueToReread())
                 || (rest.isOlderThan(plan.rest.get()) && (!list.metered() || allowance.permits(rest.age())));
     }
 
@@ -223,7 +232,7 @@ final class Pass implements Runnable {
     }
 
     private void resume() throws InterruptedException, ExecutionException {
-        if (list.isRememberedByFirstShard() && !plan.undeliveredOnly) listAccountsLostInRestore();
+        if (!plan.undeliveredOnly) listAccountsLostInRestore();
         retryAfter.obeySaved();
         trail.load();
         Position position = bookmark.load();
@@ -246,7 +255,7 @@ final class Pass implements Runnable {
         List<Losses.Loss> known = losses.latest();
         OptionalLong start = trail.startFor(known);
         if (start.isPresent()) {
-            if (list.isRememberedByFirstShard() && !plan.undeliveredOnly) listForgottenAccounts(known);
+            if (!plan.undeliveredOnly) listForgottenAccounts(known);
             readUpTo = Math.min(readUpTo, start.getAsLong());
             quietSince = Math.min(quietSince, readUpTo);
             gapListedUpTo = 0;
@@ -272,6 +281,7 @@ final class Pass implements Runnable {
     }
 
     private void listForgottenAccounts(String loss, long afterMicros) throws InterruptedException, ExecutionException {
+        if (!list.mayLackAccounts()) return;
         flagGap(loss + " may have lost connected accounts that were first heard from after "
                 + Instant.ofEpochSecond(afterMicros / 1_000_000)
                 + "; if there are any, add them to connected_accounts or reconcile their reports");
@@ -345,16 +355,23 @@ final class Pass implements Runnable {
 
     /**
      * Only an event shows how far the time of a list with no dates has come, so the windows after the last one may have been
-     * in its future. The sweeps read those that are older. An event that is waiting would start its wait anew.
+     * in its future. Each sweep reads those of its own ages.
      */
     private void rereadQuietWindows() {
-        if (!undated || plan.undeliveredOnly || list.metered() || !inHand.isEmpty() || oldestWait().isPresent()
-                || !rereadQuiet.isOlderThan(Duration.ofSeconds(plan.lagSeconds))) {
-            return;
-        }
+        if (!isDueToReread()) return;
         rereadQuiet = Moment.now(host.clock());
-        long earliest = Math.max(revisitedUpTo, now() - Sweep.FIRST.age().toSeconds());
-        readUpTo = Math.min(readUpTo, Math.max(quietSince, earliest));
+        Span span = plan.span;
+        if (span != null) windowSeconds = Math.min(windowSeconds, span.widest.toSeconds());
+        long earliest = Math.max(revisitedUpTo, now() - (span == null ? Sweep.FIRST.age() : span.oldest).toSeconds());
+        readUpTo = Math.min(readUpTo, Math.max((span == null ? this : span.thorough).quietSince, earliest));
+    }
+
+    /** An event that is waiting would start its wait anew. */
+    private boolean isDueToReread() {
+        Pass thorough = plan.span == null ? this : plan.span.thorough;
+        return thorough.undated && !thorough.plan.undeliveredOnly && !list.metered() && inHand.isEmpty()
+                && oldestWait().isEmpty() && thorough.quietSince < horizon()
+                && rereadQuiet.isOlderThan(Duration.ofSeconds(thorough.plan.lagSeconds));
     }
 
     private Reading read(Reading reading) throws InterruptedException, ExecutionException {
@@ -410,7 +427,9 @@ final class Pass implements Runnable {
             inHand.subList(inHand.indexOf(tooWide.get()), inHand.size()).clear();
         } else if (busiest < EVENTS_PER_WINDOW && inHand.stream().allMatch(reading -> reading.finished)
                 && inHand.stream().anyMatch(reading -> reading.seconds() == windowSeconds)) {
-            windowSeconds = Math.min(MAX_WINDOW_SECONDS, windowSeconds * 2);
+            windowSeconds = Math.min(
+                    undated && plan.span != null ? plan.span.widest.toSeconds() : MAX_WINDOW_SECONDS,
+                    windowSeconds * 2);
         }
     }
 

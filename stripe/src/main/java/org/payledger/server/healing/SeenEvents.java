@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.payledger.codec.Codec;
+import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.Register;
@@ -17,11 +18,13 @@ import org.payledger.server.routing.BackgroundGateway;
 
 /**
  * The events by key that sweeps have delivered, in registers of shard 0. A later sweep cannot deliver one again once its key has
- * expired, and only this tells it from one that was listed late. One for which there is no room counts as late.
+ * expired, and only this tells it from one that was listed late. One for which there is no room counts as late. From cluster
+ * version 9 the registers are rows of the index of charges, which need no memory, and so can be many.
  */
 final class SeenEvents {
-    static final int REGISTERS = 256;
+    static final int OLD_REGISTERS = 256;
     static final int PER_REGISTER = 1024;
+    private static final int REGISTERS = 65_536;
     /** Longer than the last sweep's age, and the widest window. */
     private static final int DAYS = 33;
     private static final Codec<Stored> CODEC = Codec.of(Stored.class);
@@ -59,20 +62,30 @@ final class SeenEvents {
         long hash = hashOf(id, event);
         var seen = new Seen(hash, EventList.Window.dayOf(window.to()).toEpochDay());
         int room = event.notice().describe().startsWith("payment.") ? PER_REGISTER / 2 : PER_REGISTER;
+        String register = ledger.gateway().clusterVersion() >= Gateway.VERSION_9
+                ? registerOf(hash)
+                : oldRegisterOf(hash);
         return edits
-                .computeIfAbsent(registerOf(hash),
+                .computeIfAbsent(register,
                         name -> new SharedEdits<>(ledger.thread(), ledger.gateway(), name, Stored::in, CODEC::encode))
-                .apply(0, stored -> stored.with(seen, room)).thenApply(_ -> true);
+                .apply(0, stored -> stored.with(seen, room)).whenComplete((_, _) -> edits.remove(register))
+                .thenApply(_ -> true);
     }
 
     CompletableFuture<Boolean> has(String id, Notification event) {
         long hash = hashOf(id, event);
-        return ledger.call(gateway -> gateway.register(registerOf(hash)))
-                .thenApply(found -> Stored.in(found).has(hash));
+        return ledger.call(gateway -> gateway.register(registerOf(hash)).thenCombine(
+                gateway.register(oldRegisterOf(hash)),
+                (now, old) -> Stored.in(now).has(hash) || Stored.in(old).has(hash)));
     }
 
     private String registerOf(long hash) {
-        return "healing/" + list + "/seen/" + Math.floorMod(hash, REGISTERS);
+        // No account has this name.
+        return Register.CHARGES + "?seen/" + list + "/" + Math.floorMod(hash, REGISTERS);
+    }
+
+    private String oldRegisterOf(long hash) {
+        return "healing/" + list + "/seen/" + Math.floorMod(hash, OLD_REGISTERS);
     }
 
     private static long hashOf(String id, Notification event) {

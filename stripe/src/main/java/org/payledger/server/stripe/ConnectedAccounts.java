@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -87,6 +88,13 @@ final class ConnectedAccounts {
 
     NavigableMap<String, ?> byId() {
         return Collections.unmodifiableNavigableMap(known.accounts);
+    }
+
+    /** The accounts that are read, by the register as it is now. */
+    Set<String> reload(BackgroundGateway ledger) {
+        Set<String> ids = new HashSet<>(listed);
+        ids.addAll(change(ledger, _ -> {}).accounts.keySet());
+        return ids;
     }
 
     /** Has an account healed from now on, or else lists that it is not. */

@@ -31,8 +31,8 @@ final class ConnectedEventList extends StripeEventList {
     }
 
     @Override
-    public boolean isRememberedByFirstShard() {
-        return true;
+    public boolean mayLackAccounts() {
+        return unread.mayExist();
     }
 
     @Override

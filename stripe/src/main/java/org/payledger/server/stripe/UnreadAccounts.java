@@ -6,6 +6,7 @@ import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.payledger.ledger.model.Case;
@@ -57,13 +58,41 @@ final class UnreadAccounts {
         }
     }
 
+    /** Whether Stripe has any, or will not say. It stops at the first, so it reads a page for each 100 that are known. */
+    boolean mayExist() {
+        Set<String> known = accounts.reload(ledger);
+        try {
+            for (String after = "";;) {
+                JsonNode page = accountsAfter(after);
+                List<String> ids = idsIn(page);
+                if (!known.containsAll(ids)) return true;
+                if (!page.path("has_more").booleanValue(false)) return false;
+                if (ids.isEmpty() || ids.getLast().equals(after)) return true;
+                after = ids.getLast();
+            }
+        } catch (CompletionException e) {
+            if (Problem.of(e).retryable()) throw e;
+            return true;
+        }
+    }
+
+    private JsonNode accountsAfter(String account) {
+        return StripeApi
+                .read(api.get("/v1/accounts?limit=100" + (account.isEmpty() ? "" : "&starting_after=" + account))
+                        .join().body());
+    }
+
+    private static List<String> idsIn(JsonNode page) {
+        return page.path("data").valueStream().map(account -> account.path("id").stringValue(""))
+                .filter(id -> id.matches("\\w{1,255}")).toList();
+    }
+
     private void check() {
         Register saved = ledger.call(gateway -> gateway.register(REGISTER)).join();
         String after = new String(saved.value(), UTF_8);
         JsonNode page;
         try {
-            page = StripeApi.read(api
-                    .get("/v1/accounts?limit=100" + (after.isEmpty() ? "" : "&starting_after=" + after)).join().body());
+            page = accountsAfter(after);
         } catch (CompletionException e) {
             Problem problem = Problem.of(e);
             if (problem.retryable()) throw e;
@@ -74,8 +103,7 @@ final class UnreadAccounts {
             return;
         }
         boolean more = page.path("has_more").booleanValue(false);
-        List<String> ids = page.path("data").valueStream().map(account -> account.path("id").stringValue(""))
-                .filter(id -> id.matches("\\w{1,255}")).toList();
+        List<String> ids = idsIn(page);
         List<String> unread = ids.stream().filter(id -> !accounts.byId().containsKey(id)).toList();
         if (more || !unread.isEmpty()) {
             listGap("healing looks at only " + READS_PER_DAY

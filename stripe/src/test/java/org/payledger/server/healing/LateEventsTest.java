@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Notice;
 import org.payledger.server.api.MemoryLedger;
@@ -35,7 +36,6 @@ import org.payledger.server.api.NotificationFilter;
 import org.payledger.server.api.TestNode;
 import org.payledger.server.config.HealingConfig;
 import org.payledger.server.routing.BackgroundGateway;
-import org.payledger.testkit.KnownIssue;
 
 /** No event is ever delivered here, and time is a counter. */
 @Timeout(30)
@@ -161,13 +161,12 @@ class LateEventsTest {
 
     @Test
     @Timeout(180)
-    @KnownIssue(symptom = "healing_gap")
     void anAppliedEventIsNotListedThoughVeryManyWereDroppedBeforeIt() throws Exception {
         var seen = new SeenEvents(background, list.name());
         var other = new Notification("other", true, Notice.of(new Fact(Fact.Type.REFUND_SUCCEEDED, "r", 1)));
         var window = new EventList.Window(start, start + 1, true);
         background.call(_ -> CompletableFuture.allOf(IntStream
-                .range(0, SeenEvents.REGISTERS * SeenEvents.PER_REGISTER * 5 / 4)
+                .range(0, SeenEvents.OLD_REGISTERS * SeenEvents.PER_REGISTER * 5 / 4)
                 .mapToObj(number -> seen.add("e-" + number, other, window)).toArray(CompletableFuture<?>[]::new)))
                 .join();
         sweepAnAppliedEventAfterItsKeyHasExpired();
@@ -188,16 +187,17 @@ class LateEventsTest {
         assertOnlyGapsAreListed();
     }
 
-    @Test
-    @KnownIssue(symptom = "within an hour\\] expected: 1L but was: 0L")
-    void clocksThatAreOverHalfADayAheadOfAListWithNoDatesDelayNoEvent() throws Exception {
+    @ParameterizedTest
+    @ValueSource(ints = {20, 30, 200})
+    void clocksThatAreOverHalfADayAheadOfAListWithNoDatesDelayNoEvent(int hours) throws Exception {
         try (var _ = healer()) {
             awaitStart();
-            goOnTo(20);
+            goOnTo(hours);
             listRefund("k", 1);
-            goOnTo(21);
+            goOnTo(hours + 1);
+            // The clock stands, so no more than that hour passes.
+            FakeProcessor.await(() -> refunded() == 1);
         }
-        assertThat(refunded()).as("within an hour").isEqualTo(1);
     }
 
     @Test

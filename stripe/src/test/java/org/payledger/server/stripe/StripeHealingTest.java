@@ -26,6 +26,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.payledger.codec.Codec;
 import org.payledger.server.archive.RestoredShard;
 import org.payledger.server.config.HealingConfig;
@@ -340,6 +342,22 @@ class StripeHealingTest {
             await(() -> !rig.exceptions().isEmpty());
         }
         assertThat(rig.exceptions()).singleElement().asString().contains("healing_gap", "restore", "1970-01-02");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', 0", "acct_listed, 0", "acct_enrolled, 0", "acct_forgotten, 1"})
+    void butOnlyIfStripeHasOneThatIsNotRead(String account, int gaps) throws InterruptedException {
+        saleOf("acct_enrolled", "first");
+        rig.answers = query -> query.path().equals("/v1/accounts")
+                ? "{\"data\":[" + (account.isEmpty() ? "" : "{\"id\":\"" + account + "\"}") + "]}"
+                : rig.account.answer(query);
+        rig.background.call(gateway -> gateway.compareAndSet(RestoredShard.LATEST_REGISTER, 0,
+                Codec.of(Long.class).encode(DAY * 1_000_000))).join();
+        try (var _ = healer(connectedList())) {
+            await(() -> rig.background.call(gateway -> gateway.register("healing/stripe-connect/thorough")).join()
+                    .version() > 0);
+        }
+        assertThat(rig.exceptions()).filteredOn(listed -> listed.toString().contains("a restore")).hasSize(gaps);
     }
 
     @Test

@@ -4,7 +4,6 @@ import static org.payledger.tools.chaos.check.Promise.EXCEPTIONS;
 import static org.payledger.tools.chaos.check.Promise.FACTS;
 
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -28,7 +27,7 @@ record UnmatchedCheck(History history, Listing.Exceptions listing, Listed listed
         EndingCheck endings, Findings findings) {
     void run(Journal journal) {
         datedFacts(journal);
-        Set<ListedException> explained = new HashSet<>(forgottenAccounts());
+        Set<ListedException> explained = new HashSet<>();
         Map<String, Long> captured = fullCaptures();
         Set<String> decided = decidedCharges();
         for (Exchange exchange : history.exchanges()) {
@@ -60,19 +59,6 @@ record UnmatchedCheck(History history, Listing.Exceptions listing, Listed listed
             if (payments.withId(row.subject()) != null || row.kind().equals("unfollowed")) continue;
             findings.expect(EXCEPTIONS, explained.contains(row), () -> "nothing calls for " + row);
         }
-    }
-
-    /** Each forced quorum of shard 0 lists once that healing may have forgotten Stripe's newest connected accounts. */
-    private List<ListedException> forgottenAccounts() {
-        List<ListedException> gaps = new ArrayList<>();
-        for (int loss = 1; loss <= history.firstShardLosses(); loss++) {
-            String start = "forced quorum " + loss + " of shard 0 may have lost connected accounts";
-            List<ListedException> rows = listed.about("list stripe-connect").stream()
-                    .filter(row -> row.kind().equals("healing_gap") && row.detail().startsWith(start)).toList();
-            findings.expect(EXCEPTIONS, rows.size() == 1, () -> "expected one gap that " + start + ", not " + rows);
-            gaps.addAll(rows);
-        }
-        return gaps;
     }
 
     /** Whether a fact that lapsed, or one that supersedes it, was sent again in time for its key's first payment. */

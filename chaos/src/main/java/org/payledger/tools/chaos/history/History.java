@@ -12,15 +12,9 @@ import org.payledger.tools.chaos.history.Views.Transaction;
  * A whole run.
  *
  * @param feed each partition's transactions, read from the start once every write had its answer
- * @param firstShardLosses how often the run made shard 0 lose its quorum, and then forced it
  */
 public record History(Collection<Exchange> exchanges, Collection<Listing> listings, List<List<Transaction>> feed,
-        Rules rules, int firstShardLosses) {
-    public History(Collection<Exchange> exchanges, Collection<Listing> listings, List<List<Transaction>> feed,
-            Rules rules) {
-        this(exchanges, listings, feed, rules, 0);
-    }
-
+        Rules rules) {
     public History(Collection<Exchange> exchanges, Collection<Listing> listings, List<List<Transaction>> feed) {
         this(exchanges, listings, feed, Rules.DEFAULTS);
     }

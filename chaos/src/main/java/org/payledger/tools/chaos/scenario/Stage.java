@@ -38,7 +38,6 @@ import org.payledger.tools.chaos.history.Operation;
 import org.payledger.tools.chaos.history.Operation.OpenAccount;
 import org.payledger.tools.chaos.history.Operation.Pay;
 import org.payledger.tools.chaos.history.Reply;
-import org.payledger.tools.chaos.history.Rules;
 import org.payledger.tools.chaos.history.Views.Transaction;
 import org.payledger.tools.chaos.load.Clients;
 import org.payledger.tools.chaos.load.Health;
@@ -67,7 +66,6 @@ public final class Stage implements AutoCloseable {
     private final Testbed bed;
     private final String archiveOption;
     private boolean evicts;
-    private int firstShardLosses;
     private final Commands commands;
     private final Recorder recorder = new Recorder();
     private final Findings findings = new Findings();
@@ -114,8 +112,7 @@ public final class Stage implements AutoCloseable {
         } catch (TimeoutException e) {
             findings.fail(RECOVERY, "gave up waiting: " + e.getMessage());
         }
-        var history = new History(recorder.exchanges(), recorder.listings(), feed, Rules.DEFAULTS,
-                firstShardLosses);
+        var history = new History(recorder.exchanges(), recorder.listings(), feed);
         Checker.check(history, findings);
         Files.writeString(directory.resolve("report.txt"), findings.toString());
         if (findings.broken().isEmpty()) bed.discardData();
@@ -141,7 +138,6 @@ public final class Stage implements AutoCloseable {
         for (Operation write : unknownWrites())
             insist(bed.nodes(), write);
         pay(bed.nodes());
-        if (firstShardLosses > 0) awaitHealingGap();
         step("read everything back");
         try (var clients = new Clients(settings(bed.cluster().urls()), bed.cluster().webhookSecret(),
                 new Population(0, 0), 1, 0, recorder)) {
@@ -159,20 +155,6 @@ public final class Stage implements AutoCloseable {
                 unknown.add(exchange.operation());
         }
         return unknown;
-    }
-
-    /** Notes that these shards had lost their quorums, and have been forced. */
-    void noteForced(List<Integer> shards) {
-        if (shards.contains(0)) firstShardLosses++;
-    }
-
-    /** Healing lists a loss of shard 0 only once the shard has been mended. */
-    private void awaitHealingGap() throws InterruptedException, TimeoutException {
-        String loss = "forced quorum " + firstShardLosses + " of shard 0";
-        await("healing to list " + loss, () -> {
-            Reply reply = teller.unrecorded(0, Request.get("/v1/exceptions"));
-            return reply.succeeded() && reply.as(JsonNode.class).toString().contains(loss);
-        });
     }
 
     /** Sends again each write that had no answer, and then says that none is left, as the manual asks after a forced quorum. */

@@ -44,17 +44,10 @@ final class ExceptionCheckTest {
     }
 
     @Test
-    void eachForcedQuorumOfShard0ListsOneHealingGapAndNothingElseDoes() {
-        String list = "list stripe-connect";
-        String detail = "forced quorum 1 of shard 0 may have lost connected accounts";
-        ListedException gap = open("healing_gap", list, detail);
-        holds(listing(new Story().forceFirstShard(), gap));
-        breaks(EXCEPTIONS, listing(new Story(), gap));
-        breaks(EXCEPTIONS, listing(new Story().forceFirstShard()));
-        for (ListedException other : List.of(open("healing_gap", list, detail + " again"),
-                open("healing_gap", list, detail.replace('1', '2')), open("healing_gap", "list stripe", detail),
-                open("healing_gap", list, "healing did not read the events"), open("unmatched", list, detail)))
-            breaks(EXCEPTIONS, listing(new Story().forceFirstShard(), gap, other));
+    void nothingCallsForAHealingGap() {
+        holds(listing(new Story()));
+        breaks(EXCEPTIONS, listing(new Story(), open("healing_gap", "list stripe-connect",
+                "forced quorum 1 of shard 0 may have lost connected accounts")));
     }
 
     @Test

@@ -32,7 +32,6 @@ final class Story {
     private Rules rules = Rules.DEFAULTS.asFinalized();
     private long now;
     private int transactions;
-    private int firstShardLosses;
 
     Story() {
         ask(new OpenAccount("ann", "customer", "USD", 1000, 0), created("ann"));
@@ -74,11 +73,6 @@ final class Story {
                                 List.of(), key));
     }
 
-    Story forceFirstShard() {
-        firstShardLosses++;
-        return this;
-    }
-
     Window next() {
         now += 10;
         return new Window(now, now + 5);
@@ -118,7 +112,7 @@ final class Story {
 
     Findings check() {
         var findings = new Findings();
-        Checker.check(new History(exchanges, listings, feed, rules, firstShardLosses), findings);
+        Checker.check(new History(exchanges, listings, feed, rules), findings);
         return findings;
     }
 
