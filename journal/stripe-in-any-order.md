@@ -16,7 +16,7 @@ The last five had three causes.
 3. The leads are a set. While they name only unpaid keys and open holds, the file's notices wait under all of them. If the charge's label has found no
    payment, its refunds, disputes and failure go to the leads as well.
 
-The first and third hold from cluster version 9.
+The first holds from cluster version 9. The third let one charge confirm two payments, and the rule of [one holder](one-holder-of-a-charge.md) has replaced it.
 
 ## Options
 

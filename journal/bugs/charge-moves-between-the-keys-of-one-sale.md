@@ -19,3 +19,5 @@ report. `aNotifiedKeyThatMakesAnotherSaleGetsNothingAndIsListed` has the keys of
 charge's next labelled event lists that. The other payment stays `pending`, and is listed as such in time.
 
 **Turned down.** Not departing from a notified key would let one charge confirm two payments. Trusting the connected account would have mended only that half.
+
+**Since then,** the rule of [one holder](../one-holder-of-a-charge.md) has replaced this fix.

@@ -17,3 +17,5 @@ and `anOperatorHasTakenADisputeOverOnlyIfEachCopyIsClosed`.
 
 **What did not work.** The first fix searched for a payment that had the dispute. It missed a copy that still waited, so a win that came before the
 right key paid was not applied. That search is gone.
+
+**Since then,** the rule of [one holder](../one-holder-of-a-charge.md) has replaced this fix.

@@ -11,3 +11,5 @@
 **Test.** `StripeEveryOrderTest.aNotificationAlsoNamesAKeyThatMakesNoPayment` and `aNotificationAlsoNamesAHoldThatIsVoided`.
 
 **Cost.** The copies under the other names are listed as `unmatched`. Before cluster version 9 only the first and the latest name get them.
+
+**Since then,** the rule of [one holder](../one-holder-of-a-charge.md) has replaced this fix.

@@ -13,3 +13,5 @@ its account in the leads, since the hold may end later.
 **Test.** `StripeNotifiedLossesTest.aLabelThatNamesAnEndedHoldHidesNoLoss`.
 
 **Cost.** An event or notification of a charge that has a loss on a hold looks that hold up, and the event reads the row of leads.
+
+**Since then,** the rule of [one holder](../one-holder-of-a-charge.md) has replaced this fix.

@@ -24,5 +24,5 @@ such a shard, a charge that is labelled by key takes one more commit for good. A
 **What is left.** Healing's repeat is still the only remedy in three cases.
 
 - The old key was already reserved at the loss, and its payment runs on the forced shard before the check.
-- The file has lost the move, and notifications have given the charge another name as well. A copy of the notices then looks like a move.
+- Only a notification waits under the old key. The mending looks at the adapter's notices alone.
 - A look-up fails 60 times although every shard answers, as when it needs an archive that is down. The shard then serves rather than waits.

@@ -21,3 +21,5 @@ That is one more commit for a notification that comes first. The read stays for 
 **What did not work.** Comparing at every event made a refund need that shard too, which
 `StripeTest.aThinEventNeedsNoMoreShardsThanItsFullOne` caught. Skipping the comparison while the shard is down could lose the
 exception for good.
+
+**Since then,** the rule of [one holder](../one-holder-of-a-charge.md) has replaced this fix.

@@ -9,3 +9,5 @@
 **Fix.** A former key's payment is a candidate only if it has the charge, as it does if the notification came after it (`Naming.saleOfLead`). A former key's open hold still is one. We did not run that case.
 
 **Test.** `StripeLeadsTest.aLossDoesNotConfirmThePaymentOfAKeyThatTheChargeHasLeft`, which failed first with a refund and with a dispute.
+
+**Since then,** the rule of [one holder](../one-holder-of-a-charge.md) has replaced this fix.

@@ -19,7 +19,7 @@ public sealed interface Notice {
 
     static @Nullable Charge chargeOf(Notice notice) {
         return switch (notice) {
-            case Plain _ -> null;
+            case Plain _,Claim _ -> null;
             case Authorized authorized -> authorized.charge;
             case Processing processing -> processing.charge;
             case Captured captured -> captured.charge;
@@ -35,8 +35,13 @@ public sealed interface Notice {
             case Plain plain -> plain.fact;
             case Refund refund -> refund.fact;
             case Dispute dispute -> dispute.fact;
-            case Authorized _,Processing _,Captured _,Failed _ -> null;
+            case Authorized _,Processing _,Captured _,Failed _,Claim _ -> null;
         };
+    }
+
+    /** What a {@link Claim} would apply, or any other notice itself. */
+    static Notice contentOf(Notice notice) {
+        return notice instanceof Claim(Notice content) ? content : notice;
     }
 
     static Charge.@Nullable Move moveOf(Notice notice) {
@@ -106,6 +111,33 @@ public sealed interface Notice {
         @Override
         public String describe() {
             return "the authorisation of " + charge.describe();
+        }
+    }
+
+    /**
+     * A notice whose charge may belong to another sale. It waits for its payment as any notice does, but is then only kept
+     * for the processor's adapter to judge. It is never recorded.
+     */
+    @Tag(8)
+    @Since(9)
+    record Claim(Notice content) implements Notice {
+        public Claim {
+            Checks.require(chargeOf(content) != null, "a claim must be about a charge");
+        }
+
+        @Override
+        public boolean collects() {
+            return content.collects();
+        }
+
+        @Override
+        public String describe() {
+            return content.describe();
+        }
+
+        @Override
+        public String describeFully() {
+            return content.describeFully();
         }
     }
 

@@ -130,6 +130,10 @@ public sealed interface Command {
     @Tag(106)
     record ForgetReferral(Referral referral) implements Command {}
 
+    @Tag(226)
+    @Since(9)
+    record ForgetClaim(OpenClaim claim) implements Command {}
+
     /**
      * Takes a matter off the list, unless an operator has closed it.
      *

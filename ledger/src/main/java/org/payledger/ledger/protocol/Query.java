@@ -21,7 +21,7 @@ public sealed interface Query {
     /** Whether the reply can be long, so that the query should have a frame to itself. */
     default boolean bulky() {
         return switch (this) {
-            case Homes _,Indexed _,Summing _,Entries _,EarlierEntries _,Records _,Cases _,ParkedNotices _,WaitingCharges _,Referrals _,Reservations _,Packed _,FormerHomes _,ImpliedReservations _,MilestonesOf _,RivalResults _,NextToDiscard _,RivalRows _ ->
+            case Homes _,Indexed _,Summing _,Entries _,EarlierEntries _,Records _,Cases _,ParkedNotices _,WaitingCharges _,OpenClaims _,Referrals _,Reservations _,Packed _,FormerHomes _,ImpliedReservations _,MilestonesOf _,RivalResults _,NextToDiscard _,RivalRows _ ->
                 true;
             case Aided aided -> aided.subjects().length > Aided.SMALL_BYTES || aided.inner().bulky();
             default -> false;
@@ -193,6 +193,10 @@ public sealed interface Query {
     @Tag(234)
     @Since(9)
     record WaitingCharges(byte[] cursor) implements Query {}
+
+    @Tag(226)
+    @Since(9)
+    record OpenClaims(byte[] cursor) implements Query {}
 
     /** Some of the matters that this shard met and another must list. */
     @Tag(101)

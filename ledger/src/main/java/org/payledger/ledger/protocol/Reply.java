@@ -270,6 +270,10 @@ public sealed interface Reply {
     @Since(9)
     record WaitingCharges(List<WaitingCharge> charges, byte[] cursor) implements Reply {}
 
+    @Tag(226)
+    @Since(9)
+    record OpenClaims(List<OpenClaim> claims, byte[] cursor) implements Reply {}
+
     /** The key's reservation named this shard, but has had no result here and may have been redirected. */
     @Tag(103)
     record Unsure() implements Reply {}

@@ -33,7 +33,7 @@ public final class Traits {
             case Command.SettleSubAccount _,Command.Rest _,Command.Tick _,Command.Expire _ -> false;
             case Command.ReportElapsedTime _,Command.FlagOverdue _,Command.Remember _,Command.StepBackfill _ -> false;
             case Command.EndBackfill _,Command.ForgetKeys _,Command.CloseCase _,Command.BeginMove _ -> false;
-            case Command.Bundle _ -> false;
+            case Command.Bundle _,Command.ForgetClaim _ -> false;
             case Command.Pack _,Command.Expect _,Command.Unpack _,Command.Accept _,Command.ResumeMove _ -> false;
             case Command.Own _,Command.EndMove _,Command.Disown _,Command.Remind _,Command.Rejoin _ -> false;
             case Command.Unopen _,Command.Invite _,Command.Open _,Command.Fence _,Command.Dated _ -> false;
@@ -59,6 +59,7 @@ public final class Traits {
             case Query.RivalRows _,Query.ImpliedReservations _,Query.RivalResults _,Query.Indexed _ -> Freshness.RECENT;
             case Query.Summing _,Query.UnindexedRecords _,Query.ChargeIndex _,Query.ChargeFile _ -> Freshness.RECENT;
             case Query.Evictable _,Query.Aided _,Query.ListedUse _,Query.WaitingCharges _ -> Freshness.RECENT;
+            case Query.OpenClaims _ -> Freshness.RECENT;
         };
     }
 
@@ -76,7 +77,7 @@ public final class Traits {
             case Query.Cases _,Query.GetRegister _,Query.HomeAndSales _,Query.PartAndSales _ -> true;
             case Query.Reservations _,Query.Packed _,Query.FormerHomes _,Query.ParkedNotices _ -> true;
             case Query.Debtors _,Query.IdleParts _,Query.ParkedKeys _ -> true;
-            case Query.Referrals _,Query.Overdue _,Query.Backfill _ -> true;
+            case Query.Referrals _,Query.Overdue _,Query.Backfill _,Query.OpenClaims _ -> true;
             case Query.Horizon _,Query.Ties _,Query.Moves _,Query.MilestonesOf _,Query.NextToDiscard _ -> true;
             case Query.RivalRows _,Query.Doubts _,Query.ImpliedReservations _,Query.RivalResults _ -> true;
             case Query.UnindexedRecords _,Query.Evictable _,Query.WaitingCharges _ -> true;

@@ -140,6 +140,7 @@ final class Commands {
             case Command.Withdraw withdraw -> state.cases.unflag(withdraw);
             case Command.Refer(Referral referral) -> state.cases.accept(referral);
             case Command.ForgetReferral(Referral referral) -> state.cases.forget(referral);
+            case Command.ForgetClaim forget -> state.payments.claims.forget(forget.claim());
             case Command.Unpark(KeyHash key, List<Fact> facts, boolean unmatched) -> {
                 state.oldParked.unpark(RowKeys.key(key), facts, unmatched);
                 yield Reply.OK;

@@ -134,6 +134,7 @@ final class Queries {
             case Query.ParkedKeys(byte[] cursor) -> state.early.due(cursor);
             case Query.ParkedNotices parked -> state.early.read(parked);
             case Query.WaitingCharges(byte[] cursor) -> state.early.charges(cursor);
+            case Query.OpenClaims(byte[] cursor) -> state.payments.claims.page(cursor);
             case Query.Referrals _ -> state.cases.referrals();
             case Query.Horizon _ -> state.horizons.answer();
             case Query.Overdue _ -> state.overdue.find();

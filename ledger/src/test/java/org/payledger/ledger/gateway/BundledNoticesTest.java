@@ -2,6 +2,8 @@ package org.payledger.ledger.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -11,13 +13,18 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.gateway.calls.Futures;
 import org.payledger.ledger.gateway.moves.Pause;
 import org.payledger.ledger.model.Case;
+import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Parcel;
+import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.protocol.WaitingCharge;
 import org.payledger.ledger.shard.payments.Bundles;
 import org.payledger.ledger.store.Table;
 
@@ -124,6 +131,21 @@ final class BundledNoticesTest extends LedgerScript {
         submit(key, payment(customer(0, 2000), shop, 2000, 0));
         assertThat(balance(shop)).isEqualTo(700);
         assertWaiting(OTHER_KEYS);
+    }
+
+    @Test
+    void aMendingFindsTheChargesInThem() {
+        var charge = new Charge("", "ch", "USD", 100, 100, 0, true);
+        world.await(gateway.notices.deliverByKey(key, new Notice.Captured(charge), 0, () -> true));
+        copy();
+        List<WaitingCharge> found = new ArrayList<>();
+        byte[] cursor = new byte[0];
+        do {
+            var page = (Reply.WaitingCharges) world.await(gateway.calls.read(1, new Query.WaitingCharges(cursor)));
+            found.addAll(page.charges());
+            cursor = page.cursor();
+        } while (cursor.length > 0);
+        assertThat(found).containsExactly(new WaitingCharge(key, charge, 0, true));
     }
 
     /** Stops a move just before its pause, and returns what finishes it. */

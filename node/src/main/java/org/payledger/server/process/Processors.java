@@ -14,6 +14,7 @@ import org.payledger.server.healing.NativeEventList;
 import org.payledger.server.healing.Remote;
 import org.payledger.server.http.Routes;
 import org.payledger.server.stripe.Stripe;
+import org.payledger.server.stripe.StripeCharges;
 
 /** A node's dealings with processors: Stripe's endpoint, and healing from each event list that has been configured. */
 final class Processors implements AutoCloseable {
@@ -21,13 +22,14 @@ final class Processors implements AutoCloseable {
     private final @Nullable Remote remote;
     private final List<Healer> healers = new ArrayList<>();
 
-    Processors(NodeConfig config, Healer.Host host, Routes routes) {
+    Processors(NodeConfig config, Healer.Host host, Routes routes, StripeCharges charges) {
         HealingConfig healing = requireNonNullElse(config.healing(), HealingConfig.DEFAULT);
         stripe = config.stripe() == null ? null : new Stripe(config.stripe(), host.clock(), host.registry());
         if (stripe == null) {
             Stripe.addRefusalTo(routes);
         } else {
             stripe.addTo(routes);
+            charges.use(stripe);
             stripe.eventLists(host.ledger()).forEach(list -> healers.add(new Healer(list, healing, host)));
         }
         remote = healing.url() == null ? null : new Remote(healing.url(), healing.apiKey(), Duration.ZERO);

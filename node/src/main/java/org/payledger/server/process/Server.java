@@ -64,7 +64,7 @@ import org.payledger.server.node.MapChart;
 import org.payledger.server.node.Node;
 import org.payledger.server.shipping.ArchiveRoutes;
 import org.payledger.server.shipping.Archiving;
-import org.payledger.server.stripe.OldCharges;
+import org.payledger.server.stripe.StripeCharges;
 import org.payledger.storage.Storage;
 import org.payledger.storage.files.Disk;
 import org.slf4j.Logger;
@@ -137,7 +137,8 @@ public final class Server implements AutoCloseable {
                 new PeerDirectory(() -> maps.current().members(), overrides.addresses()),
                 loops);
         credentials.giveTo(sockets);
-        Node.Environment environment = connect(maps, sockets);
+        var charges = new StripeCharges(first);
+        Node.Environment environment = connect(maps, sockets, charges);
         if (maps.unsupported().isDone()) throw new IOException(maps.unsupported().join());
         node = CompletableFuture.supplyAsync(() -> new Node(environment), first).join();
         started.push(() -> await(node.close(), CLOSE_MILLIS));
@@ -168,7 +169,7 @@ public final class Server implements AutoCloseable {
         var clusterTime = new DoubtedTime(node.cluster().gossip()::clockMicros, node.cluster().gossip()::doubtedMicros,
                 node.cluster().gossip()::credibleClocks);
         processors = keep(new Processors(config,
-                new Healer.Host(node.background(), node::leadsFirstShard, clusterTime, registry), routes));
+                new Healer.Host(node.background(), node::leadsFirstShard, clusterTime, registry), routes, charges));
         node.join(census);
         awaitAdmission(maps);
         awaitCatchingUp(isNew ? NEW_DISK_FIND_LEADER_MILLIS : FIND_LEADER_MILLIS);
@@ -227,7 +228,7 @@ public final class Server implements AutoCloseable {
     }
 
     /** Listens for peers, and gathers all else that the node needs of this machine. */
-    private Node.Environment connect(Maps maps, NettySockets sockets) throws IOException {
+    private Node.Environment connect(Maps maps, NettySockets sockets, StripeCharges charges) throws IOException {
         var chart = new MapChart(maps);
         var network = new Mesh(config.node(), sockets.process(), loops.loops(), sockets, () -> chart.layout().grid(),
                 tuning.perPacket());
@@ -248,7 +249,7 @@ public final class Server implements AutoCloseable {
                         FirstStates::download),
                 tuning.rebuildAfter(), registry,
                 ThisMachine.compilingMillis(), machine.probeNanos(), machine.core(),
-                new OldCharges(loops.loops().first()), Archiving.DEFAULT);
+                charges, Archiving.DEFAULT);
     }
 
     private Chore followCredentials(Loop loop, NettySockets sockets, ApiServer listening) {

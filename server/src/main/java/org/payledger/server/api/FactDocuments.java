@@ -60,7 +60,8 @@ final class FactDocuments {
         json.name("fact").startObject();
         switch (notice) {
             case Notice.Plain plain -> fact(json, plain.fact());
-            case Notice.Authorized _ -> throw new IllegalStateException("an authorisation is never recorded");
+            case Notice.Authorized _,Notice.Claim _ ->
+                throw new IllegalStateException("it is never recorded: " + notice);
             case Notice.Processing _ -> json.field("type", "payment.processing");
             case Notice.Captured _ -> fact(json, Fact.SUCCEEDED);
             case Notice.Failed _ -> fact(json, Fact.FAILED);

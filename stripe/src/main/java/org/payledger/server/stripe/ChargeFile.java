@@ -89,8 +89,6 @@ final class ChargeFile {
     boolean mayHaveGoneBack;
     /** Whether this reading has found that its notices could confirm nothing more. It is not stored. */
     boolean confirmed;
-    /** Whether this reading has found that its payment is a hold which ended with no capture. It is not stored. */
-    boolean holdHasEnded;
     /** The refunds that this reading has found to be recorded for one seller among several. They are not stored. */
     Set<String> ofSellers = Set.of();
     /** What this reading has found in place of a label, if it has looked. It is not stored. */
@@ -107,8 +105,9 @@ final class ChargeFile {
     /** The unpaid key or open hold that it took from a notification, unless a label has come since. */
     @Nullable
     PaymentName guess;
-    /** The {@link Leads} that it has met, the newest first, from cluster version 9. While it lacks a payment, each gets its notices. */
-    List<PaymentName> notified;
+    /** The name under which a notification of it may have been delivered while it had no payment, from cluster version 9. */
+    @Nullable
+    PaymentName notified;
     /** The refunds in Stripe's latest list of them, which are older than any that the file lacks. It is stored from cluster version 9. */
     List<String> inList;
     Moves moves;
@@ -136,7 +135,7 @@ final class ChargeFile {
         settled = margin.settled();
         guess = margin.guess();
         inList = Objects.requireNonNullElse(margin.inList(), List.of());
-        notified = Objects.requireNonNullElse(margin.notified(), List.of());
+        notified = margin.notified();
         closed = Objects.requireNonNullElse(margin.closed(), List.of());
         labels = Objects.requireNonNullElse(margin.labels(), Labels.NONE);
         entries = new ArrayList<>(stored.entries);
@@ -148,16 +147,11 @@ final class ChargeFile {
     /** An entry past the limit is forgotten. If it had to wait, Stripe is asked for it again. */
     Stored stored() {
         var margin = new Margin(notes.stored(), List.of(), settled.stream().limit(MAX_ENTRIES).toList(), moves,
-                labels.stored(), closed.isEmpty() ? null : closed, guess, notified.isEmpty() ? null : notified,
+                labels.stored(), closed.isEmpty() ? null : closed, guess, notified,
                 version9 && !inList.isEmpty() ? inList : null);
         return new Stored(FORMAT, name, payment, vouched, fetched, state,
                 Stream.concat(margin.entry().stream(), entries.stream().limit(MAX_ENTRIES)).toList(),
                 listed.stream().limit(MAX_LISTED).toList());
-    }
-
-    void noteNotified(List<PaymentName> names) {
-        notified = Stream.concat(names.stream().filter(not(notified::contains)), notified.stream())
-                .limit(Leads.MAX_NAMES).toList();
     }
 
     /** Notes all that hold, before they are listed. Returns whether that has changed. */
@@ -282,9 +276,14 @@ final class ChargeFile {
 
     /** The name that the charge has now does not vouch for it under that key. */
     Notice failureUnderLeftKey(Charge.@Nullable Move move) {
-        String currency = state.currency().isEmpty() ? all().getFirst().currency() : state.currency();
-        Charge charge = charge(currency, false);
+        Charge charge = charge(currency(), false);
         return new Notice.Failed(move == null ? charge : charge.with(move));
+    }
+
+    /** It is empty if no event has given one. */
+    String currency() {
+        return Stream.concat(Stream.of(state.currency()), all().stream().map(Adjustment::currency))
+                .filter(not(String::isEmpty)).findFirst().orElse("");
     }
 
     /** Takes that failure back, under a key that the charge names again. From version 8, each notice does. */
@@ -347,27 +346,17 @@ final class ChargeFile {
 
     /** Whether a notification may yet say which payment it belongs to. */
     boolean lacksPayment() {
-        return name == null || (name.equals(guess) && (payment.isEmpty() || payment.startsWith(Ids.HOLD)));
+        return name == null || (name.equals(guess) && (payment.isEmpty() || isOnHold()));
+    }
+
+    boolean isOnHold() {
+        return payment.startsWith(Ids.HOLD);
     }
 
     /** Whether it knows of money that has moved or of a failure, and no payment is known to have that. */
     boolean hasUndelivered() {
-        if (!payment.isEmpty() && !lacksPayment()) return !owed().isEmpty() || hasStrandedLoss();
+        if (!payment.isEmpty() && !lacksPayment()) return !owed().isEmpty();
         return state.holdsMoney() || state.failed() || !isUntouched();
-    }
-
-    /** Whether its label has found no payment, while it knows of money that a notification under another name would free. */
-    boolean hasStrandedLoss() {
-        return !lacksPayment() && (payment.isEmpty() || holdHasEnded) && hasLoss();
-    }
-
-    /** Whether its label names a hold, whose end would strand a loss. */
-    boolean hasLossOnHold() {
-        return !lacksPayment() && payment.startsWith(Ids.HOLD) && hasLoss();
-    }
-
-    private boolean hasLoss() {
-        return state.failed() || !isUntouched();
     }
 
     /** Of the events that have told of its refunds and disputes, or else of the charge. */

@@ -1,7 +1,6 @@
 package org.payledger.server.stripe;
 
 import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -96,9 +95,9 @@ final class ChargeFiles {
         return new Leads(ledger, new IndexRow(ledger, Leads.ACCOUNT, charge));
     }
 
-    /** The names that notifications have given a charge. */
-    List<PaymentName> leadsOf(BackgroundGateway ledger, String charge) {
-        return ledger.gateway().clusterVersion() < Gateway.VERSION_8 ? List.of() : leads(ledger, charge).names();
+    /** The name that a notification has given a charge. */
+    Optional<PaymentName> leadOf(BackgroundGateway ledger, String charge) {
+        return ledger.gateway().clusterVersion() < Gateway.VERSION_8 ? Optional.empty() : leads(ledger, charge).name();
     }
 
     private int shards(BackgroundGateway ledger) {

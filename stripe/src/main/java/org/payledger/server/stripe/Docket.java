@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.payledger.ledger.gateway.Gateway;
@@ -57,19 +56,12 @@ record Docket(BackgroundGateway ledger, ChargeFiles files, boolean ignoreUnnamed
                         .join() instanceof Reply.Kept;
     }
 
-    /** An operator has taken it over only if no sale has a copy of it, or can still get one. */
     private boolean wasClosed(ChargeFile file, Adjustment one) {
-        PaymentName own = file.name;
-        if (own == null) return wasClosedUnnamed(file, one);
-        Predicate<PaymentName> closedUnder = key -> key.byKey() && file.described(one).filter(
-                text -> ledger.call(gateway -> gateway.notices.withdrawUnmatched(key.text(), text))
-                        .join() instanceof Reply.Kept)
+        PaymentName key = file.name;
+        if (key == null) return wasClosedUnnamed(file, one);
+        return key.byKey() && file.described(one).filter(text -> ledger
+                .call(gateway -> gateway.notices.withdrawUnmatched(key.text(), text)).join() instanceof Reply.Kept)
                 .isPresent();
-        var naming = new Naming(ledger, file);
-        return closedUnder.test(own) && file.notified.stream()
-                .filter(other -> !other.equals(own)
-                        && (naming.isUnpaidKey(other) || naming.openSale(other).isPresent()))
-                .allMatch(closedUnder);
     }
 
     /**

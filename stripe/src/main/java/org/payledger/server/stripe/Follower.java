@@ -6,7 +6,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.accounts.PrerequisiteFetcher;
@@ -15,7 +14,6 @@ import org.payledger.ledger.gateway.notices.ChargeStore.Saving;
 import org.payledger.ledger.gateway.notices.Delivery;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Fact;
-import org.payledger.ledger.model.Ids;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.server.api.Notification;
@@ -34,15 +32,20 @@ import tools.jackson.databind.node.ObjectNode;
 record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, boolean ignoreUnnamed,
         ConnectedAccounts connected, Envelope event) {
     Result follow(Sighting sighting) {
+        return follow(sighting, null);
+    }
+
+    /** @param claimant the id of a payment to which a notification gives the charge */
+    Result follow(Sighting sighting, @Nullable PaymentName claimant) {
         try {
-            return followUntilSaved(sighting);
+            return followUntilSaved(sighting, claimant);
         } catch (Unavailable refusal) {
             if (!refusal.wasPlannedBeforeUpgrade() || !hasVersion8()) throw refusal;
-            return followUntilSaved(sighting);
+            return followUntilSaved(sighting, claimant);
         }
     }
 
-    private Result followUntilSaved(Sighting sighting) {
+    private Result followUntilSaved(Sighting sighting, @Nullable PaymentName claimant) {
         boolean agrees = true;
         for (int attempt = 0; attempt < Docket.ATTEMPTS; attempt++) {
             OpenFile opened = files.open(ledger, event, sighting.charge());
@@ -52,13 +55,13 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
                 continue;
             }
             if (file.name != null && file.lacksPayment()) docket().takeWaiting(file);
-            compareHoldWithNotifiedKeys(file);
+            compareHoldWithNotifiedKey(file);
             if (sighting.name() != null) file.guess = null;
             if (sighting.endsIntentThatLeft(file, new Naming(ledger, file)::meansNone))
                 return follow(sighting.withoutCharge());
             agrees &= new Naming(ledger, file).heedCancellation(sighting, event);
             file.vouched |= connected.isListed(file.account) || !file.account.equals(event.account());
-            Naming naming = new Naming(ledger, file);
+            Naming naming = new Naming(ledger, file, () -> notifiedHolder(file));
             file.add(sighting);
             sighting.adjustments().forEach(one -> file.addUnlabelled(one, event));
             boolean version7 = ledger.gateway().clusterVersion() >= Gateway.VERSION_7;
@@ -69,8 +72,8 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
             agrees &= naming.addChargesLabel(sighting, event,
                     () -> api.object(Sighting.Kind.CHARGE, file.id, file.account));
             agrees &= naming.addOwnLabel(sighting.ownLabel());
+            if (claimant != null) agrees &= naming.addClaim(claimant);
             agrees &= lookUp(file, naming, sighting);
-            if (file.version9 && file.candidates != null) file.noteNotified(file.candidates.leads());
             if (file.mayHaveGoneBack && (file.hasUnsentRelease() || !file.labels.astray().isEmpty()))
                 new Recollection(ledger, naming, file).recallSent();
             boolean moving = file.moves.target() != null;
@@ -97,46 +100,42 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
             if (file.mayHaveGoneBack || file.id.isEmpty()) file.settle(Complaints.disproved(file));
             docket().restate(file, subject(file), overtaken);
             settleDoubts(file, naming);
-            if (hasVersion9()) agrees &= naming.compareWithLeads(() -> leadsToCompare(file, sighting));
+            if (hasVersion9()) agrees &= naming.compareCandidates();
             if (file.vouched && !event.account().isEmpty()) connected.enrol(ledger, event.account());
             return agrees && complaints.isEmpty() ? result : Result.EXCEPTION;
         }
         throw Docket.contended();
     }
 
-    /** They may be on another shard, so only an event that tells of the collection needs them. Call it once that is applied. */
-    private List<PaymentName> leadsToCompare(ChargeFile file, Sighting sighting) {
-        boolean collects = sighting.state().holdsMoney() && sighting.adjustments().isEmpty()
-                && !event.is(Envelope.REFUNDED);
-        return collects ? leadsIfAny(file) : List.of();
+    /** A notification tells the own account's file of itself. It can find a connected account's only through the leads. */
+    private Optional<PaymentName> notifiedHolder(ChargeFile file) {
+        if (!file.version9 || file.id.isEmpty()
+                || (file.account.isEmpty() && file.notified == null && !file.mayHaveGoneBack)) {
+            return Optional.empty();
+        }
+        for (int attempt = 0; attempt < Docket.ATTEMPTS; attempt++) {
+            Leads leads = files.leads(ledger, file.id);
+            if (file.account.isEmpty() || leads.addAccount(file.account)) return leads.name();
+        }
+        throw Docket.contended();
     }
 
-    /** From cluster version 9, a notification tells the file too. But it cannot find one of a connected account. */
-    private List<PaymentName> leadsIfAny(ChargeFile file) {
-        boolean hasNone = file.version9 && file.account.isEmpty() && file.notified.isEmpty()
-                && !file.mayHaveGoneBack;
-        return hasNone || file.id.isEmpty() ? List.of() : files.leadsOf(ledger, file.id);
-    }
-
-    /** While the hold was open, such a key could still have been its capture's. */
-    private void compareHoldWithNotifiedKeys(ChargeFile file) {
-        if (file.lacksPayment() || !file.payment.startsWith(Ids.HOLD)) return;
-        leadsIfAny(file).stream().filter(PaymentName::byKey).forEach(new Naming(ledger, file)::compareWith);
+    /** While the hold was open, such a key could still have been its capture's. From cluster version 9, its claim is judged. */
+    private void compareHoldWithNotifiedKey(ChargeFile file) {
+        if (file.version9 || file.lacksPayment() || !file.isOnHold() || file.id.isEmpty()) return;
+        files.leadOf(ledger, file.id).filter(PaymentName::byKey).ifPresent(new Naming(ledger, file)::compareWith);
     }
 
     /** Call it once the file is saved. A notification that has come since the search may have read the file too early. */
     private boolean hasMissedItsNotification(ChargeFile file) {
         if (file.id.isEmpty() || !hasVersion8()) return false;
-        Candidates seen = file.lacksPayment() || file.hasStrandedLoss() ? file.candidates : null;
-        boolean keepsLoss = file.name != null && (file.hasLossOnHold() || !file.waiting().isEmpty());
-        if (seen == null && !keepsLoss) return false;
+        Candidates seen = file.lacksPayment() ? file.candidates : null;
+        if (seen == null && (file.name == null || file.waiting().isEmpty())) return false;
         Leads leads = files.leads(ledger, file.id);
         if (!file.account.isEmpty() && !leads.addAccount(file.account)) return true;
-        if (seen == null) {
-            return !leads.names().isEmpty() && (file.waiting().stream().anyMatch(file.adjustments()::awaitsOutcome)
-                    || new Naming(ledger, file).noteEndOfHold());
-        }
-        if (!leads.names().equals(seen.leads())) return true;
+        if (seen == null)
+            return leads.name().isPresent() && file.waiting().stream().anyMatch(file.adjustments()::awaitsOutcome);
+        if (!leads.name().equals(seen.lead())) return true;
         // A node of release 0.8.0 leaves no lead if nothing waits.
         return !hasVersion9() && !file.isUntouched()
                 && !new KnownCharges(ledger).candidates(file, files).equals(seen);
@@ -202,7 +201,6 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
                         .forEach(refund -> file.learn(refund.id(), Nature.RELEASE));
             }
         }
-        naming.noteEndOfHold();
         if (file.lacksPayment() && !file.id.isEmpty() && (adjusts || file.hasUndelivered())) {
             file.candidates = new KnownCharges(ledger).candidates(file, files);
             PaymentName known = file.candidates.best().orElse(null);
@@ -212,13 +210,11 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
                 if (file.name == null) docket().takeWaiting(file);
                 agrees &= naming.addGuess(known);
             }
-        } else if (file.hasStrandedLoss() && !file.id.isEmpty()) {
-            file.candidates = new KnownCharges(ledger).candidates(file, files);
         }
         file.labels = file.labels.judged(naming::allows);
         if (file.name == null || file.isUntouched()) return agrees;
         var recollection = new Recollection(ledger, naming, file);
-        recollection.recallConfirmation(() -> !files.leadsOf(ledger, file.id).isEmpty());
+        recollection.recallConfirmation(() -> files.leadOf(ledger, file.id).isPresent());
         recollection.recallDisputes();
         DisputeReports.each(file.all()).filter(DisputeReports::isTied).forEach(dispute -> settleTie(file, dispute));
         recollection.recallRequests((bound, doubt) -> docket().review(bound, _ -> List.of(doubt)));
@@ -283,7 +279,6 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
         if (name == null) return Result.IGNORED;
         List<Delivery> deliveries = saving == Saving.APPLIED ? List.of(Delivery.APPLIED) : send(name, notices);
         if (hasVersion9()) file.authorisation().ifPresent(notice -> send(name, List.of(notice)));
-        otherNames(file).filter(other -> !other.equals(name)).forEach(other -> send(other, notices));
         if (name.byKey() && (deliveries.contains(Delivery.APPLIED) || deliveries.contains(Delivery.CONTRADICTED))) {
             naming.keyHasPayment();
         }
@@ -293,17 +288,6 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
             case PARKED -> Result.PARKED;
             case CONTRADICTED, UNKNOWN_PAYMENT -> Result.EXCEPTION;
         }).max(Comparator.naturalOrder()).orElse(Result.IGNORED);
-    }
-
-    /** Whichever name makes a payment, its notification confirms that. So all else must be there too, until the charge has its own. */
-    private Stream<PaymentName> otherNames(ChargeFile file) {
-        Candidates found = file.candidates;
-        if (found == null) return Stream.empty();
-        if (file.lacksPayment()) return found.provisional().stream();
-        // A node of release 0.8.0 would not send that payment a dispute's win.
-        if (!hasVersion9()) return Stream.empty();
-        return Stream.concat(found.payments().stream(), found.provisional().stream())
-                .filter(name -> file.hasStrandedLoss() && !file.moves.former().contains(name));
     }
 
     /** From cluster version 9 they take one commit, and have one result. */

@@ -30,44 +30,45 @@ record KnownCharges(BackgroundGateway ledger) {
     /**
      * What may stand in for a charge's missing label.
      *
-     * @param leads the names that notifications have given it
+     * @param lead the name that a notification has given it
      * @param payments the ids of the Stripe payments in its currency that have been told of it, or are about to be
-     * @param provisional the open holds and unpaid keys under which a notification waits
+     * @param provisional the open hold or unpaid key under which a notification waits
      */
-    record Candidates(List<PaymentName> leads, List<PaymentName> payments, List<PaymentName> provisional) {
-        /** The only payment, or a provisional name if there is none. */
+    record Candidates(Optional<PaymentName> lead, List<PaymentName> payments, Optional<PaymentName> provisional) {
+        /** The only payment, or the provisional name if there is none. */
         Optional<PaymentName> best() {
-            return payments.size() > 1
-                    ? Optional.empty()
-                    : Stream.concat(payments.stream(), provisional.stream()).findFirst();
+            return payments.size() > 1 ? Optional.empty() : payments.stream().findFirst().or(() -> provisional);
         }
     }
 
-    /** It searches only if the charge has no label. */
     Candidates candidates(ChargeFile file, ChargeFiles files) {
-        String currency = Stream.concat(Stream.of(file.state.currency()), file.all().stream().map(Adjustment::currency))
-                .filter(code -> !code.isEmpty()).findFirst().orElse("");
         var naming = new Naming(ledger, file);
-        List<PaymentName> leads = files.leadsOf(ledger, file.id);
+        Optional<PaymentName> lead = files.leadOf(ledger, file.id);
         // Asked first, so that a key which pays meanwhile is not missed by both.
-        List<PaymentName> unpaid = leads.stream().filter(naming::isUnpaidKey).toList();
-        List<PaymentName> sales = Stream
-                .concat(leads.stream().flatMap(lead -> naming.saleOfLead(lead).stream()),
-                        file.lacksPayment() ? paymentsToldOf(file.id) : Stream.empty())
-                .filter(sale -> isStripesIn(currency, sale))
-                .map(sale -> new PaymentName(ledger.gateway().ids().format(sale.recorded()), false)).distinct()
-                .limit(leads.size() + 2L).toList();
-        return new Candidates(leads, sales.stream().filter(sale -> !sale.isProvisional()).toList(),
-                Stream.concat(sales.stream().filter(PaymentName::isProvisional), unpaid.stream()).toList());
+        Optional<PaymentName> unpaid = lead.filter(naming::isUnpaidKey);
+        List<PaymentName> sales = Stream.concat(lead.flatMap(naming::openSale).stream(), paymentsToldOf(file.id))
+                .filter(sale -> fits(file, sale)).map(naming::idOf).distinct().limit(3).toList();
+        return new Candidates(lead, sales.stream().filter(sale -> !sale.isProvisional()).toList(),
+                sales.stream().filter(PaymentName::isProvisional).findFirst().or(() -> unpaid));
     }
 
-    private static boolean isStripesIn(String currency, Tracked sale) {
+    /** Whether a sale is Stripe's, and in the charge's currency if that is known. */
+    static boolean fits(ChargeFile file, Tracked sale) {
+        return isStripes(sale) && (file.currency().isEmpty() || file.currency().equals(currencyOf(sale)));
+    }
+
+    static boolean isStripes(Tracked sale) {
         return switch (sale.recorded().cause()) {
-            case Cause.Payment card -> isStripe(card.processor())
-                    && sale.recorded().transaction().entries().getFirst().currency().equals(currency);
-            case Cause.Hold hold -> isStripe(hold.processor()) && hold.currency().equals(currency);
+            case Cause.Payment card -> isStripe(card.processor());
+            case Cause.Hold hold -> isStripe(hold.processor());
             default -> false;
         };
+    }
+
+    static String currencyOf(Tracked sale) {
+        return sale.recorded().cause() instanceof Cause.Hold hold
+                ? hold.currency()
+                : sale.recorded().transaction().entries().getFirst().currency();
     }
 
     private static boolean isStripe(@Nullable String processor) {

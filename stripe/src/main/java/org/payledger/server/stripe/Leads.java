@@ -1,12 +1,10 @@
 package org.payledger.server.stripe;
 
 import java.util.List;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Codec;
-import org.payledger.codec.Since;
-import org.payledger.ledger.gateway.Gateway;
 import org.payledger.server.routing.BackgroundGateway;
 
 /**
@@ -17,26 +15,18 @@ import org.payledger.server.routing.BackgroundGateway;
 final class Leads {
     /** No account has this name. */
     static final String ACCOUNT = "?";
-    static final int MAX_NAMES = 16;
 
     private static final Codec<Stored> CODEC = Codec.of(Stored.class);
     /** One id belongs to one account, which an organization's events may name in several ways. */
     private static final int MAX_ACCOUNTS = 8;
 
     /**
-     * What a notification calls the charge's payment, which may not have taken it yet.
-     *
-     * @param time the first such notification's, in ledger time
+     * @param accounts the connected accounts that have a file of the charge. Before cluster version 9, only those whose files
+     *        lacked a payment or kept a loss from it
+     * @param name that of the latest notification to be {@linkplain ChargeClaim granted} the charge
+     * @param time when it was, in ledger time
      */
-    record Lead(PaymentName name, long time) {}
-
-    /**
-     * @param accounts the connected accounts whose files of the charge lack a payment, or keep a loss from it
-     * @param name with {@code time}, the newest {@link Lead}
-     * @param earlier the others, the newest first
-     */
-    record Stored(List<String> accounts, @Nullable PaymentName name, long time,
-            @Since(9) @Nullable List<Lead> earlier) {}
+    record Stored(List<String> accounts, @Nullable PaymentName name, long time) {}
 
     private final BackgroundGateway ledger;
     private final ChargeFiles.IndexRow row;
@@ -50,9 +40,15 @@ final class Leads {
         return stored().accounts;
     }
 
-    /** The newest first. */
-    List<PaymentName> names() {
-        return live().stream().map(Lead::name).toList();
+    Optional<PaymentName> name() {
+        return Optional.ofNullable(hasExpired() ? null : stored().name);
+    }
+
+    /** Whether its name is a key that may have been used again since. */
+    boolean hasExpired() {
+        Stored leads = stored();
+        return leads.name != null && leads.name.byKey()
+                && leads.time < Naming.now(ledger) - ledger.gateway().rules().retentionMicros();
     }
 
     /** Returns false if another node has changed the row since it was read. */
@@ -60,31 +56,16 @@ final class Leads {
         Stored leads = stored();
         return leads.accounts.contains(account) || leads.accounts.size() == MAX_ACCOUNTS
                 || set(new Stored(Stream.concat(leads.accounts.stream(), Stream.of(account)).toList(), leads.name,
-                        leads.time, leads.earlier));
+                        leads.time));
     }
 
     /** Returns as {@link #addAccount} does. */
-    boolean addName(PaymentName name) {
-        List<Lead> earlier = live();
-        if (earlier.stream().map(Lead::name).anyMatch(name::equals)) return true;
-        boolean keeps = !earlier.isEmpty() && ledger.gateway().clusterVersion() >= Gateway.VERSION_9;
-        return set(new Stored(accounts(), name, Naming.now(ledger),
-                keeps ? earlier.stream().limit(MAX_NAMES - 1).toList() : null));
-    }
-
-    /** A key may be used again once it has expired. */
-    private List<Lead> live() {
-        Stored leads = stored();
-        if (leads.name == null) return List.of();
-        long oldest = Naming.now(ledger) - ledger.gateway().rules().retentionMicros();
-        return Stream
-                .concat(Stream.of(new Lead(leads.name, leads.time)),
-                        Objects.requireNonNullElse(leads.earlier, List.<Lead>of()).stream())
-                .filter(lead -> !lead.name.byKey() || lead.time >= oldest).toList();
+    boolean setName(PaymentName name) {
+        return name().equals(Optional.of(name)) || set(new Stored(accounts(), name, Naming.now(ledger)));
     }
 
     private Stored stored() {
-        return row.value().length == 0 ? new Stored(List.of(), null, 0, null) : CODEC.decode(row.value());
+        return row.value().length == 0 ? new Stored(List.of(), null, 0) : CODEC.decode(row.value());
     }
 
     private boolean set(Stored next) {

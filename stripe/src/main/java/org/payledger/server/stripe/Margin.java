@@ -18,12 +18,12 @@ import org.payledger.server.stripe.ChargeFile.Entry;
  * @param settled see {@link ChargeFile#settled}
  * @param closed see {@link ChargeFile#closed}, or null if there are none
  * @param guess see {@link ChargeFile#guess}
- * @param notified see {@link ChargeFile#notified}, or null if there are none
+ * @param notified see {@link ChargeFile#notified}
  * @param inList see {@link ChargeFile#inList}, or null if there are none
  */
 record Margin(RefundNotes notes, List<String> listed, List<String> settled, Moves moves,
         @Since(6) @Nullable Labels labels, @Since(8) @Nullable List<String> closed,
-        @Since(8) @Nullable PaymentName guess, @Since(9) @Nullable List<PaymentName> notified,
+        @Since(8) @Nullable PaymentName guess, @Since(9) @Nullable PaymentName notified,
         @Since(9) @Nullable List<String> inList) {
     static final Margin EMPTY = new Margin(RefundNotes.NONE, List.of(), List.of(), Moves.NONE, null, null, null, null,
             null);

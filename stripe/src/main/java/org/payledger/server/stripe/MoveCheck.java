@@ -21,9 +21,7 @@ record MoveCheck(BackgroundGateway ledger, ChargeFiles files, WaitingCharge wait
         ChargeFile file = opened.file;
         if (file.name != null && !file.name.equals(key))
             return Optional.ofNullable(file.moves.generation()).filter(_ -> file.moves.former().contains(key));
-        // Another notified name may have a copy of the notices, with no move.
-        if (!file.mayHaveGoneBack || !files.leadsOf(ledger, file.id).stream().allMatch(key::equals))
-            return Optional.empty();
+        if (!file.mayHaveGoneBack) return Optional.empty();
         PaymentName target = arrival(file).orElse(null);
         if (target == null) return Optional.empty();
         file.name = target;

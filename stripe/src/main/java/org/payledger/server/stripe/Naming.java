@@ -46,6 +46,10 @@ final class Naming {
     private @Nullable PaymentName replaced;
     /** Whether the label of the event in hand is known to be the charge's latest. */
     private Predicate<PaymentName> isLatest = _ -> false;
+    /** Reads the name that holds the charge by a notification. It is asked only as a label is about to name the file. */
+    private Supplier<Optional<PaymentName>> holder = Optional::empty;
+    /** Whether the file has just taken that name, which yields to any label unless it has a sale. */
+    private boolean isInherited;
 
     Naming(BackgroundGateway ledger, ChargeFile file) {
         this.ledger = ledger;
@@ -55,10 +59,15 @@ final class Naming {
         wasNamed = file.name != null;
     }
 
+    Naming(BackgroundGateway ledger, ChargeFile file, Supplier<Optional<PaymentName>> holder) {
+        this(ledger, file);
+        this.holder = holder;
+    }
+
     /** Takes the name that an object gives, if any. Returns false if it has listed a contradiction. */
     boolean add(@Nullable PaymentName name) {
         if (file.moves.target() != null) return true;
-        if (file.name == null) file.name = name;
+        if (file.name == null && name != null) file.name = inherit().orElse(name);
         PaymentName first = file.name;
         if (first == null) return true;
         if (file.payment.isEmpty()) {
@@ -82,6 +91,14 @@ final class Naming {
         return agrees;
     }
 
+    private Optional<PaymentName> inherit() {
+        Optional<PaymentName> notified = holder.get()
+                .filter(name -> isUnpaidKey(name) || openSale(name).filter(KnownCharges::isStripes).isPresent());
+        isInherited = notified.isPresent();
+        file.notified = notified.orElse(null);
+        return notified;
+    }
+
     /** Whether a key's sale remembers a move that the file has lost. The file then goes on as if that key had no sale. */
     private boolean hasDeparted(PaymentName key, String sale) {
         return file.mayHaveGoneBack && file.version9 && key.byKey() && !sale.isEmpty() && !file.id.isEmpty()
@@ -94,14 +111,32 @@ final class Naming {
      */
     boolean addGuess(PaymentName name) {
         PaymentName first = file.name;
-        boolean onHold = file.payment.startsWith(Ids.HOLD);
         if (first != null && name.isProvisional() && !isRefusedKey(first) && !isEndedHold(file.payment)) return true;
-        // The notification waits on under the first name, so the charge need not depart from it.
-        if (first != null && (onHold ? !isFilesSale(name.text()) : isRefusedKey(first)))
+        // No payment will take what waits under the first name. Before version 9, an open hold did not keep its charge either.
+        if (first != null && (file.isOnHold()
+                ? !isFilesSale(name.text()) && (!file.version9 || isEndedHold(file.payment))
+                : isRefusedKey(first))) {
             moveTo(name, name.byKey() ? "" : name.text());
+        }
+        if (first == null) file.name = name;
         boolean agrees = add(name);
-        if (name.equals(file.name) && name.isProvisional()) file.guess = name;
+        if (name.equals(file.name) && name.isProvisional()) {
+            file.guess = name;
+            if (file.version9) file.notified = name;
+        }
         return agrees;
+    }
+
+    /**
+     * Takes the id of a payment that a notification names. It gets nothing if the charge's label was corrected away from its
+     * key, to one that may yet pay. Returns as {@link #add} does.
+     */
+    boolean addClaim(PaymentName payment) {
+        if (file.lacksPayment()) return addGuess(payment);
+        PaymentName label = Objects.requireNonNull(file.name);
+        boolean wasLeft = file.labels.haveEditOf(file.id) && isUnpaidKey(label)
+                && file.moves.former().stream().anyMatch(key -> madeBy(key, payment.text()));
+        return wasLeft ? contradict(label, payment, "") : add(payment);
     }
 
     /** Lists a notification that gives the charge to another payment than its own. */
@@ -110,30 +145,18 @@ final class Naming {
         contradict(Objects.requireNonNull(file.name), notified, "");
     }
 
-    /** Lists each payment but the charge's own that earlier notifications have given it. Returns as {@link #add} does. */
-    boolean compareWithLeads(Supplier<List<PaymentName>> leads) {
-        if (!file.payment.isEmpty()) {
-            return leads.get().stream()
-                    .filter(lead -> !allows(lead) && openSale(lead).filter(Naming::isPayment).isPresent())
-                    .map(lead -> contradict(Objects.requireNonNull(file.name), lead, ""))
-                    .reduce(true, Boolean::logicalAnd);
-        }
-        if (file.candidates == null) return true;
+    /** Lists the payments that a charge with no label has confirmed beside the first. Returns as {@link #add} does. */
+    boolean compareCandidates() {
+        if (file.candidates == null || !file.payment.isEmpty()) return true;
         List<PaymentName> rivals = file.candidates.payments().stream().sorted(Comparator.comparing(PaymentName::text))
                 .toList();
         return rivals.stream().skip(1).map(rival -> contradict(rivals.getFirst(), rival, "")).reduce(true,
                 Boolean::logicalAnd);
     }
 
-    /** Finds out whether the file's label names a hold that has ended, if that matters, and returns the answer. */
-    boolean noteEndOfHold() {
-        file.holdHasEnded = file.hasLossOnHold() && isEndedHold(file.payment);
-        return file.holdHasEnded;
-    }
-
     /** Ask it before {@link #allows}, which then sees a capture that is made meanwhile. */
     private boolean mayCaptureHold(PaymentName key) {
-        return file.payment.startsWith(Ids.HOLD) && isUnpaidKey(key)
+        return file.isOnHold() && isUnpaidKey(key)
                 && sale(file.payment).filter(found -> isCardHold(found) && !hasEnded(found)).isPresent();
     }
 
@@ -287,8 +310,8 @@ final class Naming {
         boolean fails = !left.equals(name) && !madeBy(left, file.payment) && !isRefusedKey(left)
                 && mustFail(left, isCurrent);
         if (fails) deliver(left, file.failureUnderLeftKey(hasVersion7() ? file.moves.finalDeparture(now()) : null));
-        // The two may be the keys of a hold and its capture. If they are not, the ledger lists the notification.
-        if (fails || !file.notified.contains(left)) contradict(left, name, MOVED);
+        // The two may be the keys of a hold and its capture. If they are not, the notification's claim is refused.
+        if (fails || !left.equals(file.notified)) contradict(left, name, MOVED);
     }
 
     private boolean mustFail(PaymentName left, BooleanSupplier isCurrent) {
@@ -367,10 +390,8 @@ final class Naming {
         return sale(resolve(name, Long.MAX_VALUE)).filter(found -> !hasEnded(found));
     }
 
-    /** The same, but not the payment of a key that the charge left before it paid. Any notice by its id would confirm that one. */
-    Optional<Tracked> saleOfLead(PaymentName lead) {
-        return openSale(lead)
-                .filter(found -> !file.moves.former().contains(lead) || !isPayment(found) || hasThisCharge(found));
+    PaymentName idOf(Tracked sale) {
+        return new PaymentName(ids.format(sale.recorded()), false);
     }
 
     /** Whether a name is a key under which notices would wait. */
@@ -399,8 +420,12 @@ final class Naming {
 
     private boolean rename(PaymentName first, PaymentName name, String payment) {
         if (isFilesSale(payment) || madeBy(name, file.payment)) return true;
-        boolean isNotifiedHold = file.payment.startsWith(Ids.HOLD) && !file.notified.isEmpty();
-        if (isNotifiedHold && payment.isEmpty() && (mayCaptureHold(name) || madeBy(name, file.payment))) return true;
+        if (file.isOnHold() && file.notified != null && !name.equals(replaced) && !meansNone(name)
+                && openSale(first).isPresent()) {
+            // The hold may yet end with no capture.
+            deliver(name, new Notice.Claim(file.probe()));
+            if (payment.isEmpty() && (mayCaptureHold(name) || madeBy(name, file.payment))) return true;
+        }
         if (isCorrected(name, payment)) {
             if (!file.payment.isEmpty()) file.moves = file.moves.leaving(name);
             return true;
@@ -417,7 +442,7 @@ final class Naming {
         boolean corrects = file.isMistyped();
         if (file.payment.isEmpty() && first.byKey()) {
             boolean wasLeft = file.moves.former().contains(name);
-            corrects = (wasLeft || payment.isEmpty()) && isLatest.test(name);
+            corrects = isInherited ? !meansNone(name) : (wasLeft || payment.isEmpty()) && isLatest.test(name);
             // Late events, and those of the intent, still bear a key that the charge has left.
             if (wasLeft && !corrects) return true;
             // Before version 7, its failure under that key is final.
@@ -433,6 +458,7 @@ final class Naming {
             moveTo(name, payment);
             return agrees;
         }
+        if (told == null && first.equals(file.notified)) told = file.probe();
         Notice earlier = first.byKey() && !madeBy(first, payment) ? told : null;
         Delivery delivery = earlier == null ? Delivery.UNKNOWN_PAYMENT : deliver(first, earlier);
         if (delivery == Delivery.APPLIED || delivery == Delivery.CONTRADICTED) {
@@ -469,7 +495,7 @@ final class Naming {
     }
 
     /** The file may still have the id of a hold that has been captured since, or one that was lost. */
-    private boolean isFilesSale(String payment) {
+    boolean isFilesSale(String payment) {
         return !payment.isEmpty() && (payment.equals(file.payment) || payment.equals(present(file.payment)));
     }
 
@@ -501,7 +527,7 @@ final class Naming {
     }
 
     /** Returns false. */
-    private boolean contradict(PaymentName first, PaymentName name, String outcome) {
+    boolean contradict(PaymentName first, PaymentName name, String outcome) {
         ledger.call(gateway -> gateway.flag(Case.Kind.CONTRADICTION, file.id, rivalry(first, name) + outcome)).join();
         return false;
     }
@@ -594,7 +620,7 @@ final class Naming {
         return found.recorded().cause() instanceof Cause.Hold hold && hold.processor() != null;
     }
 
-    private static boolean isPayment(Tracked found) {
+    static boolean isPayment(Tracked found) {
         return found.recorded().cause() instanceof Cause.Payment;
     }
 }

@@ -35,9 +35,10 @@ public final class Stripe implements AutoCloseable {
     /** An event makes four calls in turn, and may first wait for another of its charge. A payment makes one or two. */
     private static final int LENGTHS = 4;
 
+    final StripeEvents events;
+
     private final StripeSignature signature;
     private final Remote api;
-    private final StripeEvents events;
     private final ConnectedAccounts connected;
 
     public Stripe(StripeConfig config, InstantSource clock, MeterRegistry registry) {

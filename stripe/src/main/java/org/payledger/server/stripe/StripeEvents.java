@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.InstantSource;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -11,13 +12,17 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.notices.Delivery;
+import org.payledger.ledger.gateway.recovery.ChargeAdapter;
 import org.payledger.ledger.model.Charge;
+import org.payledger.ledger.model.Ids;
 import org.payledger.ledger.model.Notice;
+import org.payledger.ledger.protocol.OpenClaim;
 import org.payledger.server.api.Notification;
 import org.payledger.server.api.NotificationFilter;
 import org.payledger.server.config.StripeConfig;
 import org.payledger.server.http.Problem;
 import org.payledger.server.routing.BackgroundGateway;
+import org.payledger.server.stripe.ChargeClaim.Standing;
 import tools.jackson.databind.JsonNode;
 
 /** Applies Stripe's events to the ledger. Any thread may use it, and none is blocked. */
@@ -77,19 +82,38 @@ final class StripeEvents {
                 .call(UnfetchedEvent.of(Envelope.of(json), json.at("/data/object/id").stringValue(""))::withdraw));
     }
 
-    /** As {@link NotificationFilter#around}, it applies what has waited for a notification that names its charge. */
+    /** As {@link NotificationFilter#around}, it delivers a notification that names a charge only if the charge is its sale's. */
     CompletableFuture<Delivery> around(Notification notification, Gateway gateway, Executor thread,
             Supplier<CompletableFuture<Delivery>> delivery) {
         Charge charge = Notice.chargeOf(notification.notice());
         if (charge == null || !notification.notice().collects()
                 || gateway.clusterVersion() < Gateway.VERSION_8)
             return delivery.get();
-        var ledger = new BackgroundGateway(gateway, thread);
-        var early = new EarlyEvents(ledger, files, event -> follower(event, ledger), charge.id(),
+        return decide(notification, new BackgroundGateway(gateway, thread))
+                .thenComposeAsync(standing -> switch (standing) {
+                    case GRANTED -> delivery.get();
+                    case UNDECIDED -> new Notification(notification.payment(), notification.byKey(),
+                            new Notice.Claim(notification.notice())).deliver(gateway);
+                    case REFUSED -> completedFuture(Delivery.CONTRADICTED);
+                }, thread).whenCompleteAsync((_, _) -> {}, thread);
+    }
+
+    /** As {@link ChargeAdapter#judge}. */
+    CompletableFuture<Boolean> judge(OpenClaim open, BackgroundGateway ledger) {
+        var notification = new Notification(ledger.gateway().ids().format(Ids.PAYMENT, open.payment()), false,
+                open.claim().content());
+        return decide(notification, ledger)
+                .thenCompose(standing -> standing == Standing.GRANTED
+                        ? ledger.call(notification::deliver).thenApply(_ -> true)
+                        : completedFuture(standing == Standing.REFUSED))
+                .whenCompleteAsync((_, _) -> {}, ledger.thread());
+    }
+
+    private CompletableFuture<Standing> decide(Notification notification, BackgroundGateway ledger) {
+        var claim = new ChargeClaim(ledger, files, event -> follower(event, ledger),
+                Objects.requireNonNull(Notice.chargeOf(notification.notice())).id(),
                 new PaymentName(notification.payment(), notification.byKey()));
-        return CompletableFuture.runAsync(early::pickUp, Thread::startVirtualThread)
-                .thenComposeAsync(_ -> delivery.get(), thread)
-                .whenCompleteAsync((_, _) -> {}, thread);
+        return CompletableFuture.supplyAsync(claim::decide, Thread::startVirtualThread);
     }
 
     private Follower follower(Envelope event, BackgroundGateway ledger) {

@@ -132,6 +132,7 @@ class StripeEveryOrderTest {
                 long before = paid;
                 rig.ledger.beforeEachWrite(this::payOut);
                 step.action.run();
+                rig.judgeClaims();
                 rig.ledger.beforeEachWrite(null);
                 paid = payOut();
                 // A step frees no money that it takes back itself, either.

@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -18,8 +17,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.server.api.TestProcessor;
-import org.payledger.testkit.KnownIssue;
-import tools.jackson.databind.JsonNode;
 
 /** Charges that notifications call by other names than their labels, or than each other. */
 class StripeLeadsTest extends StripeScript {
@@ -32,18 +29,18 @@ class StripeLeadsTest extends StripeScript {
                 + "','charge':'" + sale.charge.getId() + "','amount_captured':5000}")).isIn(200, 202);
     }
 
-    @ParameterizedTest
-    @CsvSource({"right, wrong", "wrong, right"})
-    void aDisputeIsWonThoughItsCopyUnderARefusedKeyWasClosed(String first, String second) throws InterruptedException {
+    @Test
+    void aDisputeIsWonThoughItsCopyUnderARefusedKeyWasClosed() throws InterruptedException {
         Sale sale = new Sale(rig.account, 5_000, "usd", Map.of()).pay();
-        notifyKey(first, sale);
-        notifyKey(second, sale);
+        notifyKey("wrong", sale);
+        notifyKey("right", sale);
         Dispute dispute = sale.inquire(2_000);
         sale.withdraw(dispute, "needs_response");
         rig.push();
         rig.node.keyed("/v1/payments", "wrong",
                 "{'processor':'stripe','merchant':'nobody','amount':5000,'fee':0,'currency':'USD'}");
         rig.payByCard("right", 5_000);
+        rig.judgeClaims();
         assertThat(rig.available("right")).isEqualTo(3_000);
         rig.tendUntil(() -> rig.exceptions().toString().contains(dispute.getId()));
         rig.exceptions().forEach(_ -> closeFirstException());
@@ -79,46 +76,51 @@ class StripeLeadsTest extends StripeScript {
         rig.send(events);
         rig.capture(hold, "capture", 5_000);
         rig.send(events);
+        assertThat(rig.judgeClaims()).isZero();
         assertThat(rig.available("auth")).isEqualTo(5_000);
         assertThat(rig.exceptions()).isEmpty();
     }
 
     @Test
-    void aKeyThatMakesAnotherPaymentInsteadIsListedAtTheChargesNextEvent() {
+    void aKeyThatMakesAnotherPaymentInsteadIsListed() {
         rig.hold("auth", 5_000);
         Sale sale = rig.sale("auth", 5_000).pay();
         rig.push();
         notifyKey("other", sale);
         rig.payByCard("other", 5_000);
-        sale.refund(500);
-        rig.push();
+        rig.judgeClaims();
         assertThat(rig.exceptionKinds()).containsExactly("contradiction");
+        assertThat(rig.available("other")).isZero();
     }
 
     @Test
-    @KnownIssue(symptom = "one charge for two payments")
     void soIsOneWhosePaymentsBothComeAfterTheChargesLastEvent() {
         Sale sale = rig.sale("labelled", 5_000).pay();
         rig.push();
         notifyKey("other", sale);
         rig.payByCard("labelled", 5_000);
         rig.payByCard("other", 5_000);
+        rig.judgeClaims();
         assertThat(rig.exceptionKinds()).as("one charge for two payments").contains("contradiction");
+        assertThat(List.of(rig.available("labelled"), rig.available("other"))).containsExactly(5_000L, 0L);
     }
 
     @ParameterizedTest
-    @CsvSource({"refund, 4500", "dispute, 3000"})
-    void aLossDoesNotConfirmThePaymentOfAKeyThatTheChargeHasLeft(String loss, long left) {
+    @CsvSource({"refund, 4500, false", "dispute, 3000, false", "refund, 4500, true", "dispute, 3000, true"})
+    void aLossDoesNotConfirmThePaymentOfAKeyThatTheChargeHasLeft(String loss, long left, boolean isHold) {
         Sale sale = rig.sale("old", 5_000).pay();
         rig.push();
         notifyKey("old", sale);
         sale.relabel(Map.of("payledger_key", "new"));
         rig.push();
-        rig.payByCard("old", 5_000);
+        String old = isHold ? rig.hold("old", 5_000) : rig.payByCard("old", 5_000);
+        rig.judgeClaims();
         if (loss.equals("refund")) sale.refund(500);
         else
             sale.withdraw(sale.inquire(2_000), "needs_response");
         rig.push();
+        if (isHold) rig.capture(old, "capture", 5_000);
+        rig.judgeClaims();
         rig.payByCard("new", 5_000);
         assertThat(List.of(rig.available("old"), rig.available("new"))).containsExactly(0L, left);
     }
@@ -131,6 +133,7 @@ class StripeLeadsTest extends StripeScript {
         sale.relabel(Map.of("payledger_key", "capture"));
         rig.push();
         rig.capture(rig.hold("auth", 5_000), "capture", 5_000);
+        rig.judgeClaims();
         return sale;
     }
 
@@ -171,6 +174,7 @@ class StripeLeadsTest extends StripeScript {
                     default -> rig.capture(hold, "capture-" + account, 5_000);
                 }
                 rig.push();
+                rig.judgeClaims();
             }
             assertThat(rig.available(auth)).as(auth).isEqualTo(4_500);
             assertThat(rig.exceptions()).as(auth).isEmpty();
@@ -190,50 +194,43 @@ class StripeLeadsTest extends StripeScript {
             case "capture" -> rig.capture(rig.hold("wrong", 5_000), "third", 5_000);
             default -> rig.node.keyed("/v1/holds/" + rig.hold("wrong", 5_000) + "/void", "void", "{}");
         }
+        rig.judgeClaims();
         rig.payByCard("right", 5_000);
         assertThat(List.of(rig.available("wrong"), rig.available("right"))).containsExactly(0L, 5_000L);
         assertThat(rig.exceptionKinds()).containsExactly(kind);
     }
 
-    @Test
-    void aDisputeMayBeWonAfterTheClosingAndBeforeTheRightKeyPays() throws InterruptedException {
-        Sale sale = new Sale(rig.account, 5_000, "usd", Map.of()).pay();
-        notifyKey("right", sale);
-        notifyKey("wrong", sale);
-        Dispute dispute = sale.withdraw(sale.inquire(2_000), "needs_response");
-        rig.push();
-        rig.node.keyed("/v1/payments", "wrong",
-                "{'processor':'stripe','merchant':'nobody','amount':5000,'fee':0,'currency':'USD'}");
-        rig.tendUntil(() -> rig.exceptions().toString().contains(dispute.getId()));
-        rig.exceptions().forEach(_ -> closeFirstException());
-        sale.close(dispute, "won", 2_000);
-        List<Event> win = rig.account.take();
-        rig.send(win);
-        rig.payByCard("right", 5_000);
-        long before = rig.available("right");
-        rig.send(win);
-        assertThat(rig.available("right")).isEqualTo(5_000);
-        assertThat(rig.exceptions()).isEmpty();
-        assertThat(before).as("the money before the repeat").isEqualTo(5_000);
-    }
-
     @ParameterizedTest
-    @CsvSource({"first, 3000", "second, 3000", "first second, 5000"})
-    void anOperatorHasTakenADisputeOverOnlyIfEachCopyIsClosed(String closed, long left) throws InterruptedException {
+    @CsvSource({"false, 3000", "true, 5000"})
+    void aDisputeWaitsUnderTheFirstKeyAloneWhereAnOperatorMayTakeItOver(boolean closes, long left)
+            throws InterruptedException {
         Sale sale = new Sale(rig.account, 5_000, "usd", Map.of()).pay();
         notifyKey("first", sale);
         notifyKey("second", sale);
         Dispute dispute = sale.withdraw(sale.inquire(2_000), "needs_response");
         rig.push();
         rig.ledger.skip(Duration.ofDays(2));
-        Supplier<List<JsonNode>> copies = () -> rig.exceptions().stream()
-                .filter(one -> one.toString().contains(dispute.getId())).toList();
-        rig.tendUntil(() -> Stream.of("first", "second").allMatch(copies.get().toString()::contains));
-        copies.get().stream().filter(one -> Stream.of(closed.split(" ")).anyMatch(one.toString()::contains))
-                .forEach(one -> rig.background
-                        .call(gateway -> gateway.closeCase(one.required("id").asString(), "seen")).join());
+        rig.tendUntil(() -> Stream.of("first", "second").allMatch(rig.exceptions().toString()::contains));
+        assertThat(rig.exceptions()).filteredOn(one -> one.toString().contains(dispute.getId())).singleElement()
+                .asString().contains("first");
+        if (closes) rig.exceptions().forEach(_ -> closeFirstException());
         rig.payByCard("third", 5_000);
         notifyKey("third", sale);
         assertThat(rig.available("third")).isEqualTo(left);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"payledger_key, typo", "payledger_payment, pay_typo", "payledger_payment, ''"})
+    void aMislabelledChargeStaysWithTheNotifiedPaymentAfterItsKeyHasExpired(String field, String label) {
+        String hold = rig.hold("auth", 5_000);
+        rig.node.keyed("/v1/holds/" + hold + "/void", "void", "{}");
+        Sale sale = new Sale(rig.account, 5_000, "usd", Map.of(field, label.isEmpty() ? hold : label)).pay();
+        rig.push();
+        rig.payByCard("right", 5_000);
+        notifyKey("right", sale);
+        rig.expireKeys();
+        sale.withdraw(sale.inquire(2_000), "needs_response");
+        rig.push();
+        assertThat(rig.available("right")).isEqualTo(3_000);
     }
 }

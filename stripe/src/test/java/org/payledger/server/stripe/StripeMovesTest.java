@@ -26,7 +26,6 @@ import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.server.api.Notification;
-import org.payledger.testkit.KnownIssue;
 
 /**
  * A charge's label leaves an unpaid key while a second node has one of its events in hand. That node is paused before
@@ -531,10 +530,9 @@ class StripeMovesTest extends StripeScript {
     }
 
     @Test
-    @KnownIssue(symptom = "the old key's payment.*succeeded 500")
     void soItIsThoughANotificationHasGivenTheChargeAThirdName() throws InterruptedException {
         var race = new Race(0);
-        new ChargeFiles().leads(rig.background, race.sale.charge.getId()).addName(new PaymentName("third", true));
+        new ChargeFiles().leads(rig.background, race.sale.charge.getId()).setName(new PaymentName("third", true));
         race.pay(race.second);
         loseAllButTheArrival(race);
         race.pay(race.first);

@@ -52,6 +52,7 @@ class StripeNotifiedLossesTest {
         confirm(rig.payByCard("b", AMOUNT), sale);
         rig.push();
         assertThat(rig.exceptionKinds()).as("the exceptions").containsExactly("contradiction");
+        assertThat(List.of(rig.available("a"), rig.available("b"))).containsExactly(0L, AMOUNT);
     }
 
     @Test

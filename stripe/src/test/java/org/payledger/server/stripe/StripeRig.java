@@ -23,17 +23,25 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.janitor.Janitor;
 import org.payledger.ledger.gateway.notices.ChargeStore.Saving;
 import org.payledger.ledger.gateway.recovery.ChargeAdapter;
 import org.payledger.ledger.model.Charge;
+import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.tracking.Tracked;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.OpenClaim;
+import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.ledger.store.MemoryStore;
 import org.payledger.server.api.MemoryLedger;
+import org.payledger.server.api.Notification;
 import org.payledger.server.api.TestNode;
 import org.payledger.server.config.StripeConfig;
 import org.payledger.server.healing.FakeProcessor;
@@ -59,6 +67,7 @@ final class StripeRig implements AutoCloseable {
     final FakeProcessor api;
     final Stripe stripe;
     final TestNode node;
+    private final StripeCharges charges = new StripeCharges(loop);
     private final boolean ignoreUnnamed;
     volatile Function<QueryStringDecoder, String> answers = account::answer;
 
@@ -75,6 +84,7 @@ final class StripeRig implements AutoCloseable {
         stripe = new Stripe(new StripeConfig(List.of(SECRET, OLD_SECRET), api.url(), FakeProcessor.API_KEY, null,
                 ignoreUnnamed, List.of(FORMER_ACCOUNT, LISTED_ACCOUNT)), InstantSource.system(), registry,
                 Duration.ZERO);
+        charges.use(stripe);
         var routes = new Routes();
         stripe.addTo(routes);
         node = new TestNode(ledger, dir, routes);
@@ -156,23 +166,42 @@ final class StripeRig implements AutoCloseable {
      * if it made no more calls, and the steps came afterwards.
      */
     boolean sendPausing(Event event, int calls, Runnable steps) {
-        var left = new AtomicInteger(calls);
-        var pausing = new BackgroundGateway(background.gateway(), call -> {
-            if (left.getAndDecrement() == 0) steps.run();
-            loop.execute(call);
-        });
         JsonNode json = StripeApi.read(event.toJson().getBytes(StandardCharsets.UTF_8));
         Envelope envelope = Envelope.of(json);
-        try (var remote = new Remote(api.url(), FakeProcessor.API_KEY, Duration.ZERO)) {
-            new Follower(pausing, new ChargeFiles(), new StripeApi(remote, registry.counter("forbidden")),
-                    ignoreUnnamed,
-                    new ConnectedAccounts(Set.of(), InstantSource.system()), envelope)
-                    .follow(Sighting.of(Sighting.Kind.ofEvent(event.getType()).orElseThrow(), json.at("/data/object"),
-                            envelope));
-        }
-        if (left.get() < 0) return true;
-        steps.run();
-        return false;
+        return pause(calls, steps, pausing -> {
+            try (var remote = new Remote(api.url(), FakeProcessor.API_KEY, Duration.ZERO)) {
+                new Follower(pausing, new ChargeFiles(), new StripeApi(remote, registry.counter("forbidden")),
+                        ignoreUnnamed, new ConnectedAccounts(Set.of(LISTED_ACCOUNT), InstantSource.system()), envelope)
+                        .follow(Sighting.of(Sighting.Kind.ofEvent(event.getType()).orElseThrow(),
+                                json.at("/data/object"), envelope));
+            }
+        });
+    }
+
+    /** The same for a notification that a sale's charge has collected a key's payment. */
+    boolean notifyPausing(String key, Sale sale, int calls, Runnable steps) {
+        var notification = new Notification(key, true,
+                new Notice.Captured(Charge.own(sale.charge.getId(), sale.charge.getAmount())));
+        return pause(calls, steps, pausing -> stripe.events.around(notification, pausing.gateway(), pausing.thread(),
+                () -> notification.deliver(pausing.gateway())).join());
+    }
+
+    private boolean pause(int calls, Runnable steps, Consumer<BackgroundGateway> work) {
+        var left = new AtomicInteger(calls);
+        var done = new CompletableFuture<@Nullable Throwable>();
+        work.accept(new BackgroundGateway(background.gateway(), call -> {
+            // The steps need the loop, so a call that comes from it pauses elsewhere.
+            if (left.getAndDecrement() != 0) loop.execute(call);
+            else
+                CompletableFuture.runAsync(steps).whenComplete((_, failure) -> {
+                    loop.execute(call);
+                    done.complete(failure);
+                });
+        }));
+        if (left.get() >= 0) steps.run();
+        else
+            assertThat(done.join()).isNull();
+        return left.get() < 0;
     }
 
     /** Sends a thin event about an object, which is dated in the past. */
@@ -212,7 +241,7 @@ final class StripeRig implements AutoCloseable {
     /** Forces a shard's quorum, which loses nothing by itself, and mends it. */
     void force(int shard) throws InterruptedException {
         ledger.force(shard);
-        Janitor janitor = new Janitor(background.gateway(), shard, new OldCharges(loop));
+        Janitor janitor = new Janitor(background.gateway(), shard, charges);
         janitor.noteForcedQuorums(1);
         FakeProcessor.await(() -> background.call(gateway -> {
             janitor.run();
@@ -221,22 +250,42 @@ final class StripeRig implements AutoCloseable {
         if (shard == 0) node.turnRootOnAfterLoss(ledger);
     }
 
+    /** Has each open claim judged once, as the janitors do within a second. Returns how many stay open. */
+    long judgeClaims() {
+        return Stream.of(0, 1).mapToLong(shard -> openClaims(shard).stream().filter(claim -> {
+            if (!background.call(gateway -> charges.judge(gateway, claim)).join()) return true;
+            background.call(gateway -> gateway.calls.write(shard, new Command.ForgetClaim(claim))).join();
+            return false;
+        }).count()).sum();
+    }
+
+    List<OpenClaim> openClaims(int shard) {
+        return ((Reply.OpenClaims) background
+                .call(gateway -> gateway.calls.read(shard, new Query.OpenClaims(new byte[0]))).join()).claims();
+    }
+
     /** Runs both shards' janitors. */
     void tendUntil(BooleanSupplier done) throws InterruptedException {
         // A real gateway refuses any thread but its own.
-        var charges = new ChargeAdapter() {
+        var checked = new ChargeAdapter() {
             @Override
             public CompletableFuture<Void> review(Gateway gateway, Charge charge) {
-                return new OldCharges(loop).review(gateway, charge)
+                return charges.review(gateway, charge)
                         .thenRun(() -> assertThat(loop.inEventLoop()).isTrue());
             }
 
             @Override
             public CompletableFuture<Void> tellOfRelease(Gateway gateway, Tracked payment) {
-                return new OldCharges(loop).tellOfRelease(gateway, payment);
+                return charges.tellOfRelease(gateway, payment);
+            }
+
+            @Override
+            public CompletableFuture<Boolean> judge(Gateway gateway, OpenClaim claim) {
+                return charges.judge(gateway, claim)
+                        .whenComplete((_, _) -> assertThat(loop.inEventLoop()).isTrue());
             }
         };
-        var janitors = Stream.of(0, 1).map(shard -> new Janitor(background.gateway(), shard, charges)).toList();
+        var janitors = Stream.of(0, 1).map(shard -> new Janitor(background.gateway(), shard, checked)).toList();
         FakeProcessor.await(() -> {
             loop.execute(() -> janitors.forEach(Janitor::run));
             return done.getAsBoolean();

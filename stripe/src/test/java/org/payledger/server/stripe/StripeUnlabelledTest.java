@@ -15,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.server.api.TestProcessor;
 
 /** Charges with no label, which the ledger knows from notifications in its own format. */
@@ -231,10 +232,13 @@ class StripeUnlabelledTest extends StripeScript {
     }
 
     @Test
-    void aChargeOfTwoPaymentsIsListed() {
+    void aChargeThatConfirmedTwoPaymentsBeforeVersion9IsListed() throws IOException, InterruptedException {
+        restart(true, false, RuleVersion.V0_8);
+        rig.ledger.announce(RuleVersion.V0_8.number());
         Sale sale = unlabelled("usd");
         confirm(rig.payByCard("card", 5_000), sale);
         confirm(rig.payByCard("other", 5_000), sale);
+        rig.finalizeUpgrade();
         dispute(sale);
         assertThat(rig.available("card") + rig.available("other")).isEqualTo(10_000);
         assertThat(rig.exceptionKinds()).contains("unmatched");

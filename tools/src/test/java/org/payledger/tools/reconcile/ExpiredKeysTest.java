@@ -30,7 +30,6 @@ import org.payledger.client.model.Notification;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.server.cluster.ClusterMap;
-import org.payledger.testkit.KnownIssue;
 import org.payledger.tools.cluster.ClusterDirectory;
 import org.payledger.tools.cluster.LocalCluster;
 import org.payledger.tools.cluster.Site;
@@ -143,7 +142,6 @@ class ExpiredKeysTest {
     }
 
     @Test
-    @KnownIssue(symptom = "4 missing_in_ledger")
     void anUnlabelledRowFindsADebitThatHasNotSucceeded() throws Exception {
         assertThat(reconcileAmidADebit("py_slow", "pending")).startsWith("3");
     }

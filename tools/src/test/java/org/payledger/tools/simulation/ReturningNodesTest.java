@@ -75,7 +75,8 @@ final class ReturningNodesTest {
     @Test
     void aShardRecoversFromALossOfPowerBesideAnEarlierSurvivorThatWasForcedMoreOften() {
         losePowerBesideAnEarlierSurvivor();
-        assertThat(cluster.leadersOf(0)).as("the leaders while %s", script.problem(0, 0)).isNotEmpty().doesNotContain(0);
+        assertThat(cluster.leadersOf(0)).as("the leaders while %s", script.problem(0, 0)).isNotEmpty()
+                .doesNotContain(0);
         assertKept(List.of(deposit("order")));
     }
 

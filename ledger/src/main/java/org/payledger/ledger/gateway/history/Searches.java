@@ -8,7 +8,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Since;
 import org.payledger.ledger.gateway.calls.Calls;
@@ -137,7 +136,7 @@ public final class Searches {
     private static boolean shows(Tracked payment, SearchBy by, String text) {
         return switch (by) {
             case REFERENCE, ADMINISTRATION -> true;
-            case CHARGE -> Stream.ofNullable(payment.view().charge()).anyMatch(bound -> bound.id().equals(text));
+            case CHARGE -> payment.view().hasCharge(text);
             case REFUND -> payment.view().lines().stream().anyMatch(line -> line.fact().type().isRefund()
                     && (line.fact().id().equals(text) || line.processorId().equals(text)
                             || GENERATED_ID.matcher(text).matches()));

@@ -64,6 +64,7 @@ public final class Janitor {
     }
 
     private static final int DEBT_PAGES_PER_RUN = 5;
+    private static final int CLAIM_PAGES_PER_RUN = 20;
     private static final int BACKFILL_PAGES_PER_RUN = 5;
     /** Enough to keep up with the busiest shard. */
     private static final int SUMMED_PAGES_PER_RUN = 40;
@@ -105,6 +106,7 @@ public final class Janitor {
                 new Chore(DEBT_PAGES_PER_RUN, cursor -> eachName(new Query.Debtors(cursor), this::repay)),
                 new Chore(cursor -> eachName(new Query.IdleParts(cursor), this::retire)),
                 new Chore(cursor -> eachName(new Query.ParkedKeys(cursor), key -> gateway.notices.review(shard, key))),
+                new Chore(CLAIM_PAGES_PER_RUN, new ClaimSweep(gateway, shard, charges)::step),
                 new Chore(cursor -> carryReferrals().thenApply(_ -> cursor)),
                 new Chore(cursor -> settled.run().thenApply(_ -> cursor)),
                 new Chore(cursor -> strayLinks.run().thenApply(_ -> cursor)),

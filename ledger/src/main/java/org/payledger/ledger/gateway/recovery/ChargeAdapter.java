@@ -5,23 +5,26 @@ import java.util.concurrent.CompletableFuture;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.tracking.Tracked;
+import org.payledger.ledger.protocol.OpenClaim;
 import org.payledger.ledger.protocol.WaitingCharge;
 
-/**
- * Whoever may know more than the ledger of the charges that failed before cluster version 5, were captured in part before 7, or
- * moved just before a forced quorum.
- */
+/** A processor's adapter, which knows more of a charge than any one payment does. */
 @FunctionalInterface
 public interface ChargeAdapter {
     /** For a ledger that has no processor's adapter before it. */
     ChargeAdapter UNKNOWN = (_, _) -> CompletableFuture.allOf();
 
-    /** Lists what the ledger lacks of a charge. It is called, and completes, on the gateway's thread, and may be repeated. */
+    /** Lists what the ledger lacks of a charge that failed before cluster version 5. It is called, and completes, on the gateway's thread, and may be repeated. */
     CompletableFuture<Void> review(Gateway gateway, Charge charge);
 
     /** Tells the ledger if no refund of a payment is the release of its charge's uncaptured rest. It is called likewise. */
     default CompletableFuture<Void> tellOfRelease(Gateway gateway, Tracked payment) {
         return CompletableFuture.allOf();
+    }
+
+    /** Applies or refuses a claim, and returns false if it can do neither yet. It is called likewise. */
+    default CompletableFuture<Boolean> judge(Gateway gateway, OpenClaim claim) {
+        return CompletableFuture.completedFuture(false);
     }
 
     /**

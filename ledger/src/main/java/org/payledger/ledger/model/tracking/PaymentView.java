@@ -13,9 +13,11 @@ import org.payledger.ledger.model.PaymentTotals;
  *
  * @param charge the charge that it is bound to
  * @param lines each refund once and then each dispute, in order of id
+ * @param debits the ids of its slow charges, such as bank debits, however they have ended. It is null if there are none
  */
-public record PaymentView(PaymentTotals totals, @Nullable Charge charge, List<Line> lines) {
-    public static final PaymentView NONE = new PaymentView(PaymentTotals.NONE, null, List.of());
+public record PaymentView(PaymentTotals totals, @Nullable Charge charge, List<Line> lines,
+        @Since(9) @Nullable List<String> debits) {
+    public static final PaymentView NONE = new PaymentView(PaymentTotals.NONE, null, List.of(), null);
     public static final PaymentView SUCCEEDED = of(Facts.SUCCEEDED);
 
     /**
@@ -71,7 +73,12 @@ public record PaymentView(PaymentTotals totals, @Nullable Charge charge, List<Li
 
     static PaymentView of(Facts facts) {
         return new PaymentView(facts.totals(), null,
-                facts.parts().stream().map(part -> new Line(part, "", true, 0)).toList());
+                facts.parts().stream().map(part -> new Line(part, "", true, 0)).toList(), null);
+    }
+
+    /** Whether a charge is the one that it is bound to, or one of its {@link #debits}. */
+    public boolean hasCharge(String id) {
+        return (charge != null && charge.id().equals(id)) || (debits != null && debits.contains(id));
     }
 
     public Facts facts() {

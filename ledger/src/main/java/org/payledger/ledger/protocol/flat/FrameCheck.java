@@ -172,7 +172,7 @@ public final class FrameCheck {
             case Command.ThawWatched _,Command.PackUses _,Command.Evict _,Command.Relocate _ -> {
             }
             case Command.Refer refer -> shard(refer.referral().shard());
-            case Command.Flag _,Command.Withdraw _,Command.ForgetReferral _,Command.Rest _,Command.PassOverOldRecords _,Command.Tick _,Command.Expire _,Command.ReportElapsedTime _,Command.CloseCase _,Command.CloseAndLog _,Command.Log _,Command.SetRegister _ ->
+            case Command.Flag _,Command.Withdraw _,Command.ForgetReferral _,Command.ForgetClaim _,Command.Rest _,Command.PassOverOldRecords _,Command.Tick _,Command.Expire _,Command.ReportElapsedTime _,Command.CloseCase _,Command.CloseAndLog _,Command.Log _,Command.SetRegister _ ->
                 {
                 }
             case Command.Notify _,Command.NotifyKey _,Command.NotifyUnknown _,Command.Unpark _,Command.Own _ ->

@@ -2,8 +2,6 @@ package org.payledger.ledger.shard.accounts;
 
 import java.util.List;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import org.payledger.codec.Since;
 import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Notice;
@@ -21,14 +19,7 @@ public final class HoldNotices {
     /** They are one row, and a capture applies them all in one step. */
     private static final int MAX = 200;
 
-    /** @param aside see {@link #setAside}, or null if there are none */
-    public record Waiting(List<Notice> notices, @Since(9) @Nullable List<Notice> aside) {
-        private static final Waiting NONE = new Waiting(List.of(), null);
-
-        public List<Notice> all() {
-            return aside == null ? notices : Stream.concat(notices.stream(), aside.stream()).toList();
-        }
-    }
+    record Waiting(List<Notice> notices) {}
 
     private final Rows<Waiting> rows;
     private final Cases cases;
@@ -44,34 +35,25 @@ public final class HoldNotices {
 
     /** Keeps a notice about an open hold. */
     public Reply keep(Recorded hold, Notice notice) {
-        Waiting waiting = of(hold);
-        if (waiting.notices.contains(notice)) return new Reply.Kept();
-        if (waiting.all().size() == MAX) {
+        List<Notice> waiting = of(hold);
+        if (waiting.contains(notice)) return new Reply.Kept();
+        if (waiting.size() == MAX) {
             cases.raise(hold, new PaymentCase(Case.Kind.UNFOLLOWED,
                     notice.describe() + " was not kept, as too many notices wait for the hold's capture"));
             return new Reply.Contradicted();
         }
-        rows.put(key(hold),
-                new Waiting(Stream.concat(waiting.notices.stream(), Stream.of(notice)).toList(), waiting.aside));
+        rows.put(key(hold), new Waiting(Stream.concat(waiting.stream(), Stream.of(notice)).toList()));
         return new Reply.Kept();
     }
 
-    /** Keeps notifications whose charge has left a new hold's key, perhaps for that of its capture. Returns false if they are too many. */
-    public boolean setAside(Recorded hold, List<Notice> notices) {
-        List<Notice> kept = of(hold).notices;
-        if (kept.size() + notices.size() > MAX) return false;
-        rows.put(key(hold), new Waiting(kept, notices));
-        return true;
-    }
-
-    public Waiting of(Recorded hold) {
+    public List<Notice> of(Recorded hold) {
         Waiting waiting = isCardHold(hold) ? rows.get(key(hold)) : null;
-        return waiting == null ? Waiting.NONE : waiting;
+        return waiting == null ? List.of() : waiting.notices;
     }
 
     /** Forgets a hold's notices, and returns them. */
     public List<Notice> take(Recorded hold) {
-        List<Notice> waiting = of(hold).all();
+        List<Notice> waiting = of(hold);
         if (!waiting.isEmpty()) rows.delete(key(hold));
         return waiting;
     }

@@ -149,7 +149,7 @@ public final class Holds {
             return Reply.Refused.of(Refusal.Reason.HOLD_NOT_FOUND);
         }
         if (journal.track(hold).sequel() == null) {
-            if (!header.allowance.take((long) Allowance.PER_NOTICE * notices.of(hold).all().size())) return Reply.LATER;
+            if (!header.allowance.take((long) Allowance.PER_NOTICE * notices.of(hold).size())) return Reply.LATER;
             if (!ages().hasExpired(hold)) return action.apply(hold);
             release(hold, true);
         }

@@ -67,7 +67,7 @@ final class Sales {
                 Objects.requireNonNullElse(operation.splits(),
                         List.of(new Split(held.merchant(), operation.amount(), operation.fee()))),
                 operation.splits() != null, held.currency(), operation.flags());
-        List<Notice> waiting = early.takenBy(key, holds.notices.of(hold));
+        List<Notice> waiting = holds.notices.of(hold);
         Reply obstacle = unusable(terms, disputed || waiting.stream().anyMatch(Notice::isDispute), evidence);
         if (obstacle == null && terms.keepsFee()) obstacle = unfunded(terms, false, key, waiting, evidence);
         if (obstacle != null) return obstacle;
@@ -76,10 +76,7 @@ final class Sales {
                 hold,
                 inherits ? operation.metadata() : null);
         holds.end(hold, new Sequel.Captured(payment.id()));
-        List<Notice> all = holds.notices.take(hold);
-        payments.applyEarly(payment, waiting);
-        if (waiting.size() < all.size())
-            payments.departures.passOver(payment, all.stream().filter(notice -> !waiting.contains(notice)));
+        payments.applyEarly(payment, holds.notices.take(hold));
         return new Reply.Posted(payment, false);
     }
 

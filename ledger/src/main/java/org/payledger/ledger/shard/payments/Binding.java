@@ -81,6 +81,12 @@ final class Binding {
                 && attempts.stream().anyMatch(attempt -> attempt.processing() && isTrusted(attempt));
     }
 
+    /** The ids of the slow charges that are known to be this payment's. */
+    List<String> debits() {
+        return attempts.stream().filter(attempt -> attempt.processing() && isTrusted(attempt))
+                .map(attempt -> attempt.charge().id()).filter(id -> !id.isEmpty()).toList();
+    }
+
     /** Whether it has failed, and a slow charge that began beside or after the failed ones may yet collect it. */
     boolean triesAgain() {
         return status() == Facts.Status.FAILED && !state.failed()

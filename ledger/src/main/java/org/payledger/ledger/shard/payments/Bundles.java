@@ -11,6 +11,8 @@ import org.payledger.ledger.protocol.LateReservations;
 import org.payledger.ledger.protocol.Move;
 import org.payledger.ledger.protocol.Parcel;
 import org.payledger.ledger.protocol.ParkedPage;
+import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.protocol.WaitingCharge;
 import org.payledger.ledger.shard.state.Header;
 import org.payledger.ledger.shard.state.OwnedSlots;
 import org.payledger.ledger.shard.state.RowKeys;
@@ -31,6 +33,7 @@ public final class Bundles {
 
     private static final byte[] PREFIX = {'v'};
     private static final int WORK_PER_STEP = 1000;
+    private static final int BUNDLES_PER_PAGE = 100;
 
     private final Rows<Parcel.OfBundle> rows;
     private final Rows<Long> counted;
@@ -80,6 +83,21 @@ public final class Bundles {
                 pack(new Parcel.OfBundle(key, part, header.clock, new ParkedPage(bundle.page().key(), 0, List.of())));
         }
         return pages;
+    }
+
+    /** Whether a cursor through all waiting notices, of which bundles come first, is still among those. */
+    boolean areAt(byte[] cursor) {
+        return cursor.length == 0 ? count > 0 : RowKeys.startsWith(cursor, PREFIX);
+    }
+
+    /** A page of the charges whose adapters' notices are in bundles. */
+    Reply charges(byte[] cursor) {
+        Rows.Page<Parcel.OfBundle> page = rows.page(cursor.length == 0 ? PREFIX : cursor,
+                key -> RowKeys.startsWith(key, PREFIX), BUNDLES_PER_PAGE);
+        return new Reply.WaitingCharges(page.rows().stream().map(Rows.Row::value)
+                .flatMap(bundle -> WaitingCharge.among(bundle.page().notices(), bundle.page().key(), 0,
+                        ownedSlots.owns(bundle.key().slot())).stream())
+                .toList(), page.isLast() ? ParkedNotices.cursorAt(0) : page.next());
     }
 
     /** A step's worth of the keys in some slots whose bundles have arrived, and have yet to be opened. */

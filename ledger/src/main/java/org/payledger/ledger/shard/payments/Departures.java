@@ -3,14 +3,11 @@ package org.payledger.ledger.shard.payments;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.protocol.Reply;
-import org.payledger.ledger.shard.accounts.HoldNotices;
-import org.payledger.ledger.shard.cases.Cases;
-import org.payledger.ledger.shard.cases.PaymentCase;
+import org.payledger.ledger.shard.journal.Journal;
 import org.payledger.ledger.shard.journal.PaymentRows;
 import org.payledger.ledger.shard.state.Header;
 import org.payledger.ledger.shard.state.Rows;
@@ -26,16 +23,14 @@ import org.payledger.ledger.store.Table;
 public final class Departures {
     private final Rows<Charge.Move> rows;
     private final Header header;
+    private final Journal journal;
     private final Payments payments;
-    private final HoldNotices holdNotices;
-    private final Cases cases;
 
-    Departures(Store store, Header header, Payments payments, HoldNotices holdNotices, Cases cases) {
+    Departures(Store store, Header header, Journal journal, Payments payments) {
         rows = new Rows<>(store, Table.PAYMENT_PARTS, Charge.Move.class);
         this.header = header;
+        this.journal = journal;
         this.payments = payments;
-        this.holdNotices = holdNotices;
-        this.cases = cases;
     }
 
     /** Whether a notice that has just arrived is a step of a move by the older rules. Its sender must plan that again. */
@@ -53,25 +48,32 @@ public final class Departures {
         }
     }
 
-    /** Lists the notifications, among the notices that a new sale has not taken. A hold first waits for its capture. */
-    public void passOver(Recorded sale, Stream<Notice> left) {
-        if (!header.follows(RuleVersion.V0_9)) return;
-        List<Notice> notified = left.filter(Notice::collects)
-                .filter(notice -> Stream.ofNullable(Notice.chargeOf(notice)).anyMatch(Charge::hasOwnFormat)).toList();
-        if (notified.isEmpty() || (HoldNotices.isCardHold(sale) && holdNotices.setAside(sale, notified))) return;
-        notified.forEach(notice -> cases.raise(sale, new PaymentCase(Case.Kind.CONTRADICTION,
-                notice.describe() + " is not applied, since that charge has been labelled with another payment")));
+    /** Makes claims of the notifications, among the notices that a new sale has not taken. */
+    void passOver(Recorded sale, Stream<Notice> left) {
+        left.filter(this::isCollectingNotification).forEach(notice -> claim(sale, notice));
+    }
+
+    private boolean isCollectingNotification(Notice notice) {
+        Charge charge = Notice.chargeOf(notice);
+        return charge != null && charge.hasOwnFormat() && notice.collects() && header.follows(RuleVersion.V0_9);
+    }
+
+    private Reply claim(Recorded sale, Notice notice) {
+        return payments.apply(journal.track(sale), new Notice.Claim(notice), List.of());
     }
 
     /**
      * Applies a notice that names a sale's key or bears a move, unless its charge has left that sale. The reply is then {@link Reply.Kept}, as
-     * for a key with no payment. A conditional departure that comes too late changes nothing, and gets {@link Reply#OK}.
+     * for a key with no payment. A conditional departure that comes too late changes nothing, and gets {@link Reply#OK}. From
+     * cluster version 9, a notification whose charge has left becomes a {@link Notice.Claim}.
      *
      * @param hasWaited whether its sender has been told that it waits, and so that the charge may leave
      */
     public Reply screen(Recorded sale, Notice notice, boolean hasWaited, Supplier<Reply> apply) {
         Charge charge = Notice.chargeOf(notice);
-        if (charge == null || charge.hasOwnFormat() || !header.follows(RuleVersion.V0_8)) return apply.get();
+        if (charge == null || !header.follows(RuleVersion.V0_8)) return apply.get();
+        if (charge.hasOwnFormat())
+            return isCollectingNotification(notice) && hasLeft(sale, charge) ? claim(sale, notice) : apply.get();
         Charge.Move move = charge.move();
         Charge.Move known = rows.get(key(sale, charge));
         if (known != null && (move == null || !move.isLaterThan(known))) {
@@ -90,6 +92,11 @@ public final class Departures {
         Reply reply = apply.get();
         if (Payments.isDone(reply)) note(sale, charge, move);
         return reply;
+    }
+
+    private boolean hasLeft(Recorded sale, Charge charge) {
+        Charge.Move known = rows.get(key(sale, charge));
+        return known != null && known.away() && !payments.hasHeardOf(sale, charge.id());
     }
 
     private void note(Recorded sale, Charge charge, Charge.Move move) {

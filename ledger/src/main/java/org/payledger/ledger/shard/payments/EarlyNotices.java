@@ -9,8 +9,6 @@ import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Charge;
@@ -36,7 +34,6 @@ import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.protocol.WaitingCharge;
 import org.payledger.ledger.protocol.flat.KeyedCommand;
-import org.payledger.ledger.shard.accounts.HoldNotices;
 import org.payledger.ledger.shard.cases.Cases;
 import org.payledger.ledger.shard.journal.Journal;
 import org.payledger.ledger.shard.keys.KeyBook;
@@ -149,18 +146,6 @@ public final class EarlyNotices {
                 ? terms.mostBelowZero(waiting)
                 : terms.splits().stream().map(split -> new Leg(split.merchant(), terms.currency(), split.fee()))
                         .toList();
-    }
-
-    /** What a capture takes of its hold's notices. One that was set aside counts if its charge has come to the hold or the capture's key. */
-    public List<Notice> takenBy(KeyHash key, HoldNotices.Waiting onHold) {
-        if (onHold.aside() == null) return onHold.notices();
-        Queue queue = parked.get(key);
-        List<Notice> underKey = queue == null ? List.of() : Notice.withoutDeparted(parked.all(key, queue));
-        Set<String> charges = Stream.concat(onHold.notices().stream(), underKey.stream())
-                .flatMap(notice -> Stream.ofNullable(Notice.chargeOf(notice))).map(Charge::id)
-                .collect(Collectors.toSet());
-        return onHold.all().stream().filter(notice -> Stream.ofNullable(Notice.chargeOf(notice)).map(Charge::id)
-                .allMatch(charges::contains)).toList();
     }
 
     /** Whether any notice could be waiting for an operation. */
@@ -295,6 +280,7 @@ public final class EarlyNotices {
 
     /** A page of the charges whose adapters' notices wait here. */
     public Reply charges(byte[] cursor) {
+        if (parked.bundles.areAt(cursor)) return parked.bundles.charges(cursor);
         Rows.Page<Queue> page = parked.keys(cursor, 0, SlotMap.SLOTS);
         List<WaitingCharge> charges = new ArrayList<>();
         int notices = 0;

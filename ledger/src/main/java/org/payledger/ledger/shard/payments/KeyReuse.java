@@ -57,6 +57,7 @@ public final class KeyReuse {
 
     /** On the key's owner: replies like {@link #search} whether the notice could as well be about a use of the key that has expired. */
     public Reply screen(KeyHash key, Notice notice) {
+        if (notice instanceof Notice.Claim(Notice content)) return screen(key, content);
         boolean collects = notice instanceof Notice.Captured || notice instanceof Notice.Processing;
         if (isAgeless(notice) && !collects && hasUntracedKeys())
             return Reply.ABSENT;
@@ -116,6 +117,7 @@ public final class KeyReuse {
             case Notice.Plain(Fact fact, long time) ->
                 (fact.amount() > amount && hasRunForAKeysLife()) || isStale(time, payment.time())
                         || isStale(listed, payment.time());
+            case Notice.Claim(Notice content) -> isSuspect(content, listed, payment);
             case Notice.Authorized(Charge charge) -> isSuspect(charge, 0, payment);
             case Notice.Processing(Charge charge) -> isSuspect(charge, 0, payment);
             case Notice.Captured(Charge charge, Long time) -> isSuspect(charge, time == null ? 0 : time, payment);

@@ -13,6 +13,7 @@ import org.payledger.ledger.shard.cases.Cases;
 import org.payledger.ledger.shard.cases.PaymentCase;
 import org.payledger.ledger.shard.journal.PaymentPart;
 import org.payledger.ledger.shard.journal.PaymentRows;
+import org.payledger.ledger.shard.state.RuleVersion;
 
 /**
  * Before cluster version 7, no notice told of a charge's {@linkplain Charge.Release release}. A request for the uncaptured
@@ -55,7 +56,8 @@ record OldReleases(PaymentRows rows, Cases cases) {
         Charge now = after.charge();
         boolean unheard = now != null && now.isSameAs(charge) && mayHideRelease(now);
         List<PaymentPart> parts = rows.parts(payment.position());
-        Set<String> waiting = PaymentViews.of(after, parts, false).lines().stream().filter(PaymentView.Line::isWaiting)
+        Set<String> waiting = PaymentViews.of(after, parts, RuleVersion.V0_5).lines().stream()
+                .filter(PaymentView.Line::isWaiting)
                 .map(line -> line.fact().id()).collect(Collectors.toSet());
         for (PaymentPart part : parts) {
             if (part instanceof PaymentPart.Refund refund && refund.asked() == charge.amount() - charge.captured()) {

@@ -17,6 +17,7 @@ import org.payledger.ledger.shard.cases.PaymentCase;
 import org.payledger.ledger.shard.journal.PaymentPart;
 import org.payledger.ledger.shard.journal.PaymentPart.Refund;
 import org.payledger.ledger.shard.journal.PaymentRows;
+import org.payledger.ledger.shard.state.RuleVersion;
 import org.payledger.ledger.store.Store;
 
 /**
@@ -45,7 +46,7 @@ record OldRequests(Store store, PaymentRows rows, Cases cases) {
         List<PaymentPart> parts = rows.parts(payment.position());
         List<Refund> refunds = parts.stream().filter(Refund.class::isInstance).map(Refund.class::cast).toList();
         Set<Long> undecided = undecidedAmounts(payment, state.attempts(), refunds);
-        Set<String> waiting = PaymentViews.of(binding, parts, false).lines().stream()
+        Set<String> waiting = PaymentViews.of(binding, parts, RuleVersion.V0_5).lines().stream()
                 .filter(PaymentView.Line::isWaiting)
                 .map(line -> line.fact().id()).collect(Collectors.toSet());
         Set<String> named = new HashSet<>();

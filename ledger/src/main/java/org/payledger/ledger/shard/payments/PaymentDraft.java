@@ -147,7 +147,7 @@ final class PaymentDraft {
                 if (fact.type().isRefund()) joinRefund(fact, Alias.NONE);
                 if (fact.type().isDispute()) joinDispute(fact, 0, time, null);
             }
-            case Notice.Authorized _ -> {
+            case Notice.Authorized _,Notice.Claim _ -> {
             }
             case Notice.Processing(Charge charge) -> joinAttempt(charge, true, false, false);
             case Notice.Captured(Charge charge, Long time) -> {

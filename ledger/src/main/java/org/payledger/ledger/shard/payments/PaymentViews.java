@@ -15,6 +15,7 @@ import org.payledger.ledger.shard.journal.PaymentPart;
 import org.payledger.ledger.shard.journal.PaymentPart.Dispute;
 import org.payledger.ledger.shard.journal.PaymentPart.Effect;
 import org.payledger.ledger.shard.journal.PaymentPart.Refund;
+import org.payledger.ledger.shard.state.RuleVersion;
 
 /** Lists a payment's refunds and disputes. A request that is paired with a notice gives way to it. */
 final class PaymentViews {
@@ -25,8 +26,8 @@ final class PaymentViews {
 
     private PaymentViews() {}
 
-    /** @param version6 whether the shard follows {@code RuleVersion.V0_6} */
-    static PaymentView of(Binding binding, List<PaymentPart> parts, boolean version6) {
+    static PaymentView of(Binding binding, List<PaymentPart> parts, RuleVersion version) {
+        boolean version6 = version.atLeast(RuleVersion.V0_6);
         List<Line> lines = new ArrayList<>();
         List<Counted> refunds = new ArrayList<>();
         for (PaymentPart part : parts) {
@@ -63,7 +64,8 @@ final class PaymentViews {
             lines.add(standIns.contains(counted.refund.id()) ? line.asPresumed() : line);
         }
         lines.sort(ORDER);
-        return new PaymentView(binding.totals(), binding.charge(), lines);
+        List<String> debits = version.atLeast(RuleVersion.V0_9) ? binding.debits() : List.of();
+        return new PaymentView(binding.totals(), binding.charge(), lines, debits.isEmpty() ? null : debits);
     }
 
     /**

@@ -32,6 +32,7 @@ import org.payledger.ledger.model.tracking.Sequel;
 import org.payledger.ledger.model.tracking.Tracked;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Evidence;
+import org.payledger.ledger.protocol.OpenClaim;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Rank;
 import org.payledger.ledger.protocol.Reply;
@@ -90,6 +91,7 @@ public final class Payments {
 
     public final Departures departures;
     public final NoticeGroups groups;
+    public final OpenClaims claims;
     final PaymentWriter writer;
     private final Header header;
     private final Journal journal;
@@ -113,7 +115,8 @@ public final class Payments {
         this.old = old;
         rows = new PaymentRows(store);
         writer = new PaymentWriter(header, journal, rows, cases);
-        departures = new Departures(store, header, this, holdNotices, cases);
+        departures = new Departures(store, header, journal, this);
+        claims = new OpenClaims(store);
         groups = new NoticeGroups(header, journal, postings, this);
         oldReleases = new OldReleases(rows, cases);
         oldRequests = new OldRequests(store, rows, cases);
@@ -166,6 +169,7 @@ public final class Payments {
             // So its sender can tell a hold that takes the charge from one that the charge has left.
             return notice instanceof Notice.Authorized && reply instanceof Reply.Kept ? Reply.OK : reply;
         }
+        if (notice instanceof Notice.Claim claim) return claims.keep(new OpenClaim(tracked.recorded().id(), claim));
         if (notice instanceof Notice.Authorized) {
             indexCharge(notice, tracked.recorded());
             return Reply.OK;
@@ -196,7 +200,11 @@ public final class Payments {
                         : new Cause.Reported(earlier, draft.recorded(notice), pending, belowZero),
                 evidence);
         if (!(reply instanceof Reply.Posted || reply instanceof Reply.Ok)) return reply;
-        if (early != null && header.follows(RuleVersion.V0_7)) indexCharge(notice, payment.recorded);
+        if (early != null
+                ? header.follows(RuleVersion.V0_7)
+                : notice instanceof Notice.Processing && header.follows(RuleVersion.V0_9)) {
+            indexCharge(notice, payment.recorded);
+        }
         boolean followed = !misfit && (draft.attempt == PaymentPart.NO_CHARGE || after.matterOf(draft.attempt) == null);
         return followed ? Reply.OK : new Reply.Contradicted();
     }
@@ -229,7 +237,7 @@ public final class Payments {
     /** Whether what {@link #takesNotices} has taken one about a charge. */
     boolean hasHeardOf(Recorded sale, String charge) {
         return switch (journal.track(sale).sequel()) {
-            case null -> holdNotices.of(sale).notices().stream().map(Notice::chargeOf)
+            case null -> holdNotices.of(sale).stream().map(Notice::chargeOf)
                     .anyMatch(named -> named != null && named.id().equals(charge));
             case Sequel.Captured(TransactionId payment) -> hasHeardOf(journal.read(payment.position()), charge);
             case Sequel.Totalled(PaymentState state, _) ->
@@ -372,7 +380,7 @@ public final class Payments {
         }
         return new Reply.Found(new Tracked(payment,
                 new Sequel.Viewed(PaymentViews.of(new Binding(state, PaymentTerms.of(payment)),
-                        partsOf(payment.position(), state.parts(), recent), header.follows(RuleVersion.V0_6)))));
+                        partsOf(payment.position(), state.parts(), recent), header.ruleVersion))));
     }
 
     /** A payment's latest transactions nearly always name its few parts, which saves a scan. */
@@ -502,7 +510,7 @@ public final class Payments {
         return recorded == null ? Reply.OK : new Reply.Posted(recorded, false);
     }
 
-    /** For a notice whose sender has not been told the sale's id, since the key will expire. */
+    /** For a notice whose sender has not been told the sale's id, since the key will expire, and for a debit. */
     private void indexCharge(Notice notice, Recorded sale) {
         Charge charge = Notice.chargeOf(notice);
         if (charge != null && !charge.id().isEmpty())

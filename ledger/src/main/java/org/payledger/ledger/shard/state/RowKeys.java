@@ -69,6 +69,7 @@ public final class RowKeys {
     public static final byte[] RIVAL_DEBITS = {'T', 'r'};
     public static final byte[] PASSED_RESERVATIONS = {'P'};
     public static final byte[] WAITED_FAILURES = {'f'};
+    public static final byte[] OPEN_CLAIMS = {'C'};
     static final byte[] FLOOR = {'V', 'f'};
     static final byte[] VOLUMES = {'V', 'v'};
     public static final byte[] CLOSING_SUMS = {'V', 'c'};

@@ -4,6 +4,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.recovery.ChargeAdapter;
 import org.payledger.ledger.model.Charge;
@@ -11,25 +12,39 @@ import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Release;
 import org.payledger.ledger.model.tracking.PaymentView;
 import org.payledger.ledger.model.tracking.Tracked;
+import org.payledger.ledger.protocol.OpenClaim;
 import org.payledger.ledger.protocol.WaitingCharge;
 import org.payledger.server.api.Notification;
 import org.payledger.server.routing.BackgroundGateway;
 
-/**
- * Lists what Stripe paid out of the charges that failed before cluster version 5. Release 0.4.0 kept such a refund in the
- * charge's file alone, if it had heard of the failure first. No notice is sent, so a recorded refund goes on counting.
- * It also tells the ledger what the file knows of the release of a partial capture from before version 7, and of a move
- * that a forced quorum has lost.
- */
-public final class OldCharges implements ChargeAdapter {
+/** Answers what the ledger's janitors ask about Stripe's charges. */
+public final class StripeCharges implements ChargeAdapter {
     private final ChargeFiles files = new ChargeFiles();
     private final Executor thread;
+    private volatile @Nullable Stripe stripe;
 
     /** @param thread that of the gateways which it is given */
-    public OldCharges(Executor thread) {
+    public StripeCharges(Executor thread) {
         this.thread = thread;
     }
 
+    /** Claims wait until it has been called, since judging one may need look-ups. */
+    public void use(Stripe connection) {
+        stripe = connection;
+    }
+
+    @Override
+    public CompletableFuture<Boolean> judge(Gateway gateway, OpenClaim claim) {
+        Stripe connection = stripe;
+        return connection == null
+                ? CompletableFuture.completedFuture(false)
+                : connection.events.judge(claim, new BackgroundGateway(gateway, thread));
+    }
+
+    /**
+     * Release 0.4.0 kept a refund in the file alone, if it had heard of the charge's failure first. No notice is sent, so a
+     * recorded refund goes on counting.
+     */
     @Override
     public CompletableFuture<Void> review(Gateway gateway, Charge charge) {
         var docket = new Docket(new BackgroundGateway(gateway, thread), files, false, true);

@@ -1,0 +1,151 @@
+package org.payledger.server.stripe;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.gateway.notices.Delivery;
+import org.payledger.ledger.model.Charge;
+import org.payledger.ledger.model.Notice;
+import org.payledger.ledger.model.tracking.Tracked;
+import org.payledger.server.api.Notification;
+import org.payledger.server.routing.BackgroundGateway;
+
+/**
+ * Judges a notification that says a charge has collected money for a sale. From cluster version 9, <b>a charge has one holder, and
+ * only that gets notices which could confirm a payment.</b> The holder is the name in its file, or in its {@link Leads} while no
+ * file has one. Only a payment takes the charge from its holder, and only if that has no sale.
+ *
+ * <p>All that Stripe has said of the charge goes to the holder first, so that the notification frees no money which is known to be
+ * gone. Its calls block.
+ *
+ * @param followers makes one for an event
+ * @param name what the notification calls its sale
+ */
+record ChargeClaim(BackgroundGateway ledger, ChargeFiles files, Function<Envelope, Follower> followers, String charge,
+        PaymentName name) {
+    enum Standing {
+        GRANTED,
+        /** It must be judged again once its name has made a payment, or the hold that has the charge has ended. */
+        UNDECIDED,
+        /** A contradiction has been listed. */
+        REFUSED
+    }
+
+    Standing decide() {
+        if (!name.byKey() && ledger.gateway().ids().parseNotified(name.text()) == null) return Standing.GRANTED;
+        for (int attempt = 0; attempt < Docket.ATTEMPTS; attempt++) {
+            Leads leads = files.leads(ledger, charge);
+            Standing standing = ledger.gateway().clusterVersion() >= Gateway.VERSION_9
+                    ? decide(leads)
+                    : grantBeforeVersion9(leads);
+            if (standing != null) return standing;
+        }
+        throw Docket.contended();
+    }
+
+    /** Returns null if another node has changed what it read. */
+    private @Nullable Standing decide(Leads leads) {
+        List<OpenFile> opened = open(leads);
+        List<ChargeFile> named = opened.stream().map(one -> one.file).filter(file -> file.name != null).toList();
+        var naming = new Naming(ledger, opened.getFirst().file);
+        Tracked sale = naming.openSale(name).orElse(null);
+        if (sale != null && opened.stream()
+                .allMatch(one -> one.file.lacksPayment() && !KnownCharges.fits(one.file, sale))) {
+            return Standing.GRANTED;
+        }
+        PaymentName claimant = sale != null && Naming.isPayment(sale) ? naming.idOf(sale) : name;
+        Standing standing = named.stream().map(file -> byFile(file, claimant, sale)).max(Comparator.naturalOrder())
+                .orElseGet(() -> byLeads(leads, naming, claimant, sale));
+        // A charge may have confirmed two payments before cluster version 9, and each must hear of its refunds.
+        if (standing != Standing.GRANTED)
+            return sale != null && naming.hasThisCharge(sale) ? Standing.GRANTED : standing;
+        if (!leads.setName(claimant) || !opened.stream().allMatch(one -> tell(one, claimant))) return null;
+        open(leads).forEach(one -> deliverNews(one.file));
+        return standing;
+    }
+
+    private Standing byFile(ChargeFile file, PaymentName claimant, @Nullable Tracked sale) {
+        if (isHolder(file, claimant, sale)) return Standing.GRANTED;
+        if (claimant.isProvisional()) return Standing.UNDECIDED;
+        follow(file, claimant);
+        ChargeFile now = files.open(ledger, file.account, charge).file;
+        if (isHolder(now, claimant, sale)) return Standing.GRANTED;
+        return now.moves.target() != null || now.isOnHold() ? Standing.UNDECIDED : Standing.REFUSED;
+    }
+
+    /** A key's payment is the holder only once the file has its id, since the charge may be leaving that key until then. */
+    private boolean isHolder(ChargeFile file, PaymentName claimant, @Nullable Tracked sale) {
+        var naming = new Naming(ledger, file);
+        return file.moves.target() == null && (file.payment.isEmpty()
+                ? claimant.equals(file.name)
+                : sale != null && naming.isFilesSale(naming.idOf(sale).text()));
+    }
+
+    private Standing byLeads(Leads leads, Naming naming, PaymentName claimant, @Nullable Tracked sale) {
+        PaymentName holder = leads.hasExpired()
+                ? new KnownCharges(ledger).paymentsToldOf(charge).filter(naming::hasThisCharge).findFirst()
+                        .map(naming::idOf).orElse(null)
+                : leads.name().orElse(null);
+        if (holder == null || holder.equals(claimant)) return Standing.GRANTED;
+        if (naming.isUnpaidKey(holder)) {
+            if (sale == null || claimant.isProvisional()) return Standing.UNDECIDED;
+            if (departs(holder, sale)) return Standing.GRANTED;
+        }
+        Optional<PaymentName> rival = naming.openSale(holder).filter(KnownCharges::isStripes).map(naming::idOf);
+        if (rival.isEmpty() || (sale != null && rival.get().equals(naming.idOf(sale)))) return Standing.GRANTED;
+        if (claimant.isProvisional()) return Standing.UNDECIDED;
+        naming.contradict(rival.get(), claimant, "");
+        return rival.get().isProvisional() ? Standing.UNDECIDED : Standing.REFUSED;
+    }
+
+    /** The key's shard decides, as in a move of the file. */
+    private boolean departs(PaymentName key, Tracked payment) {
+        Charge left = new Charge("", charge, KnownCharges.currencyOf(payment), 0, 0, 0, false)
+                .with(new Charge.Move(Naming.now(ledger), true, true));
+        return ledger.call(new Notification(key.text(), true, new Notice.Failed(left))::deliver)
+                .join() == Delivery.PARKED;
+    }
+
+    /** So an event that is about to name the file must read it again, and then the leads. Returns false if it came first. */
+    private static boolean tell(OpenFile opened, PaymentName holder) {
+        ChargeFile file = opened.file;
+        if ((!file.payment.isEmpty() && !file.isOnHold()) || holder.equals(file.notified)) return true;
+        file.notified = holder;
+        return opened.save();
+    }
+
+    /** Release 0.8.0 delivers every notification, so the most that can be done beside it is to list a rival. */
+    private @Nullable Standing grantBeforeVersion9(Leads leads) {
+        if (!leads.setName(name)) return null;
+        for (OpenFile opened : open(leads)) {
+            ChargeFile file = deliverNews(opened.file)
+                    ? files.open(ledger, opened.file.account, charge).file
+                    : opened.file;
+            if (!file.lacksPayment()) new Naming(ledger, file).compareWith(name);
+        }
+        return Standing.GRANTED;
+    }
+
+    private List<OpenFile> open(Leads leads) {
+        return Stream.concat(Stream.of(""), leads.accounts().stream())
+                .map(account -> files.open(ledger, account, charge)).toList();
+    }
+
+    /** Returns whether there was any. */
+    private boolean deliverNews(ChargeFile file) {
+        boolean hasNews = file.hasUndelivered()
+                && (file.name != null || new KnownCharges(ledger).candidates(file, files).best().isPresent());
+        if (hasNews) follow(file, null);
+        return hasNews;
+    }
+
+    private void follow(ChargeFile file, @Nullable PaymentName claimant) {
+        // What Stripe is asked for is at least as new as the file's events.
+        Envelope event = Envelope.ofNotification(file.account, file.latestTime());
+        followers.apply(event).follow(Sighting.ofFetched(charge, List.of(), event), claimant);
+    }
+}

@@ -1,0 +1,195 @@
+package org.payledger.server.stripe;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stripe.model.Event;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.server.api.TestProcessor;
+
+/**
+ * Two sales are said to have one charge of 5000, of which 500 was refunded. It confirms one of them, in every order of these steps.
+ *
+ * <ul>
+ * <li>A and B make the payments of the keys a and b. H places a hold under a instead, and C captures it or V voids it.
+ * <li>a and b are notifications that give the charge to those keys.
+ * <li>S is the event of the charge's success, and R that of its refund.
+ * </ul>
+ */
+class StripeClaimsTest extends StripeScript {
+    private int stories;
+
+    StripeClaimsTest(@TempDir Path dir) throws IOException {
+        super(dir);
+    }
+
+    private final class Story {
+        final String a = "a-" + stories + "-";
+        final String b = "b-" + stories++ + "-";
+        final Sale sale;
+        final Map<Character, Event> events = new HashMap<>();
+        String hold = "";
+
+        Story(boolean isLabelled) {
+            List.of(a, b).forEach(
+                    key -> rig.node.keyed("/v1/accounts", key,
+                            "{'id':'" + key + "','kind':'merchant','currency':'USD'}"));
+            sale = new Sale(rig.account, 5_000, "usd", isLabelled ? Map.of("payledger_key", a) : Map.of()).pay();
+            keep('S', "charge.succeeded");
+            sale.refund(500);
+            keep('R', "refund.created");
+        }
+
+        private void keep(char step, String type) {
+            events.put(step,
+                    rig.account.take().stream().filter(one -> one.getType().equals(type)).findAny().orElseThrow());
+        }
+
+        Event event(char step) {
+            return Objects.requireNonNull(events.get(step));
+        }
+
+        void run(String steps) {
+            for (char step : steps.toCharArray()) {
+                switch (step) {
+                    case 'A' -> rig.payByCard(a, 5_000);
+                    case 'B' -> rig.payByCard(b, 5_000);
+                    case 'H' -> hold = rig.hold(a, 5_000);
+                    case 'C' -> rig.capture(hold, "capture-" + a, 5_000);
+                    case 'V' -> rig.node.keyed("/v1/holds/" + hold + "/void", "void-" + a, "{}");
+                    case 'a' -> notifyKey(a);
+                    case 'b' -> notifyKey(b);
+                    case 'j' -> rig.judgeClaims();
+                    default -> assertThat(rig.send(event(step).toJson())).startsWith("20");
+                }
+            }
+        }
+
+        private void notifyKey(String key) {
+            assertThat(new TestProcessor(rig.node).report("{'id':'n','type':'payment.succeeded','payment_key':'" + key
+                    + "','charge':'" + sale.charge.getId() + "','amount_captured':5000}")).isIn(200, 202, 404);
+        }
+
+        List<Long> available() {
+            return List.of(rig.available(a), rig.available(b));
+        }
+
+        /** Closes them too, so that the list stays short. */
+        List<String> takeExceptionKinds() {
+            List<String> kinds = rig.exceptionKinds();
+            kinds.forEach(_ -> closeFirstException());
+            return kinds;
+        }
+    }
+
+    private static Stream<String> orders(String steps) {
+        if (steps.length() == 1) return Stream.of(steps);
+        return orders(steps.substring(1)).flatMap(rest -> IntStream.rangeClosed(0, rest.length())
+                .mapToObj(at -> rest.substring(0, at) + steps.charAt(0) + rest.substring(at)))
+                .filter(order -> Stream.of("C", "V").noneMatch(end -> order.matches(".*" + end + ".*H.*")));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', true, ABSRb", "acct_listed, true, ABSRb", "'', false, ABRab", "acct_seller, false, ABRab",
+            "'', true, HCBSb", "acct_listed, true, HCBSb", "'', false, HCBab", "'', true, ABSab"})
+    void itConfirmsOneOfThemAndListsTheOther(String account, boolean isLabelled, String steps) {
+        rig.account.connected = account.isEmpty() ? null : account;
+        orders(steps).forEach(order -> {
+            var story = new Story(isLabelled);
+            for (char step : order.toCharArray()) {
+                // In every other story, the janitor comes only at the end.
+                story.run(step + (stories % 2 == 0 ? "j" : ""));
+                assertThat(story.available()).as("after %s of %s", step, order).contains(0L);
+            }
+            assertThat(rig.judgeClaims()).as(order).isZero();
+            assertThat(story.available()).as(order).containsExactlyInAnyOrder(0L,
+                    steps.contains("R") ? 4_500L : 5_000L);
+            assertThat(story.takeExceptionKinds()).as(order).contains("contradiction");
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, BSRb", "false, BRab", "true, HVBRb", "false, HVBab", "true, BSRab"})
+    void aNameThatMakesNoPaymentKeepsItFromNobody(boolean isLabelled, String steps) {
+        orders(steps).forEach(order -> {
+            var story = new Story(isLabelled);
+            story.run(order.replace("", "j"));
+            assertThat(story.available()).as(order).containsExactly(0L, steps.contains("R") ? 4_500L : 5_000L);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "acct_listed"})
+    void aNodeThatIsPausedWithTheEventConfirmsNoSecondPayment(String account) {
+        rig.account.connected = account.isEmpty() ? null : account;
+        orders("ABb").forEach(order -> IntStream.rangeClosed(0, 2).forEach(first -> {
+            boolean paused = true;
+            for (int calls = 0; paused; calls++) {
+                var story = new Story(true);
+                story.run(order.substring(0, first));
+                paused = rig.sendPausing(story.event('S'), calls, () -> story.run(order.substring(first) + "j"));
+                story.run("SRj");
+                assertThat(story.available()).as("%s from %s, after %s calls", order, first, calls)
+                        .containsExactlyInAnyOrder(0L, 4_500L);
+            }
+        }));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, aB, Aj", "false, aB, RAj", "true, aB, SAj", "true, SB, Aj", "true, SB, Aaj", "true, B, SAj",
+            "true, '', BSAj", "false, AB, a"})
+    void norDoesOneThatIsPausedWithTheNotification(boolean isLabelled, String before, String meanwhile) {
+        for (String account : new String[]{null, StripeRig.LISTED_ACCOUNT}) {
+            rig.account.connected = account;
+            boolean paused = true;
+            for (int calls = 0; paused; calls++) {
+                var story = new Story(isLabelled);
+                story.run(before);
+                paused = rig.notifyPausing(story.b, story.sale, calls, () -> story.run(meanwhile));
+                story.run("jRj");
+                assertThat(story.available()).as("%s, after %s calls", account, calls).containsExactlyInAnyOrder(0L,
+                        4_500L);
+            }
+        }
+    }
+
+    @Test
+    void theJanitorJudgesAClaim() throws InterruptedException {
+        var story = new Story(true);
+        story.run("SRbB");
+        assertThat(story.available()).containsExactly(0L, 0L);
+        rig.tendUntil(() -> rig.openClaims(0).isEmpty() && rig.openClaims(1).isEmpty());
+        assertThat(story.available()).containsExactly(0L, 4_500L);
+    }
+
+    @Test
+    void aChargeStaysWithItsPaymentAfterThatKeyHasExpired() {
+        var story = new Story(false);
+        story.run("aA");
+        rig.expireKeys();
+        story.run("Bb");
+        assertThat(story.available()).containsExactly(5_000L, 0L);
+    }
+
+    @Test
+    void anotherProcessorsPaymentsMayShareAChargesId() {
+        var story = new Story(false);
+        story.run("ab");
+        List.of(story.b, story.a).forEach(key -> rig.node.keyed("/v1/payments", key,
+                "{'processor':'other','merchant':'" + key + "','amount':5000,'fee':0,'currency':'USD'}"));
+        story.run("j");
+        assertThat(story.available()).containsExactly(5_000L, 5_000L);
+        assertThat(rig.exceptions()).isEmpty();
+    }
+}
