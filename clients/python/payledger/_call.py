@@ -47,6 +47,11 @@ class Call:
     def is_look_up(self) -> bool:
         return self._absent is not None
 
+    @property
+    def is_settled(self) -> bool:
+        """Whether it has ended with a yes or a no."""
+        return self.outcome.done() and not self.outcome.cancelled() and not isinstance(self.outcome.result(), Unknown)
+
     def target(self) -> int:
         return key_target(self._target) if isinstance(self._target, str) else self._target
 

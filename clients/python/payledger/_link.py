@@ -29,6 +29,8 @@ _MOST_COPIES = 2
 _MOST_BYPASS_BYTES = 64 * 1024
 # The same while other streams are answered, and so share that line.
 _MOST_BYPASS_BYTES_BESIDE_OTHERS = 8 * 1024
+# The most for the one call that is copied from a stream with more than that.
+_MOST_SCOUT_BYTES = 2 * 1024
 # A load balancer may have given the first few to the same silent node.
 _MOST_BYPASS_COPIES = 4
 
@@ -65,6 +67,8 @@ class Link:
         self._silence_ticks = max(_LEAST_SILENCE_TICKS, self._attempt_ticks // _SILENCES_IN_ATTEMPT)
         self._streams: list[Stream] = []
         self._lasting: Stream | None = None
+        # A lasting stream has opened, so no gateway keeps a stream's first call back until its last has come.
+        self._is_unbuffered = False
         self._unsent: list[Call] = []
         # Retries that wait for the next tick, to share a new connection.
         self._detours: list[Call] = []
@@ -128,20 +132,30 @@ class Link:
         return calls + _supersede(self._streams, _MOST_COPIES, may_copy)
 
     def bypass(self, may_copy: Callable[[], bool]) -> None:
-        """Copies the calls of silent streams to a new one, which a load balancer may give to another node."""
+        """Copies the calls of silent streams to a new one, which a load balancer may give to another node.
+
+        If they are too many, it copies only the oldest. On a slow line a copy cannot overtake that call, so a stream on
+        which it does is given up.
+        """
+        if self._lasting and self._lasting.opened:
+            self._is_unbuffered = True
+        if self._is_unbuffered:
+            _close([stream for stream in self._streams if stream.is_overtaken(self._silence_ticks)])
         if self._ticks % self._silence_ticks:
             return
         most_bytes = _MOST_BYPASS_BYTES_BESIDE_OTHERS if self._quiet_ticks < self._silence_ticks else _MOST_BYPASS_BYTES
         silent = [stream for stream in self._streams if stream.is_silent(self._silence_ticks)]
-        if sum(call.size for stream in silent for number, call in stream.attempts.items()
-               if number not in stream.superseded) > most_bytes:
+        are_few = sum(call.size for stream in silent for number, call in stream.attempts.items()
+                      if number not in stream.superseded) <= most_bytes
+        if not are_few and not self._is_unbuffered:
             return
         for stream in silent:
             is_spent = not stream.lasting and stream.superseded.issuperset(stream.attempts)
             if is_spent and len(self._streams) >= _MOST_STREAMS:
-                stream.connection.close(Problem(0, "unreachable", "the stream was closed"))
+                _close([stream])
         if len(self._streams) < _MOST_STREAMS:
-            for call in _supersede(silent, _MOST_BYPASS_COPIES, may_copy):
+            for call in (_supersede(silent, _MOST_BYPASS_COPIES, may_copy) if are_few
+                         else [call for stream in silent for call in _supersede_oldest(stream, may_copy)]):
                 call.copies += 1
                 self._detours.append(call)
 
@@ -152,8 +166,7 @@ class Link:
         if self._flushing:
             self._flushing.cancel()
             self._flushing = None
-        for stream in list(self._streams):
-            stream.connection.close(Problem(0, "unreachable", "the stream was closed"))
+        _close(list(self._streams))
 
     def answered(self, settled: int) -> None:
         self._quiet_ticks = 0
@@ -241,6 +254,11 @@ class Link:
         return True
 
 
+def _close(streams: list[Stream]) -> None:
+    for stream in streams:
+        stream.connection.close(Problem(0, "unreachable", "the stream was closed"))
+
+
 def _supersede(streams: list[Stream], most_copies: int, may_copy: Callable[[], bool]) -> list[Call]:
     """Takes the unanswered calls that may be copied, while `may_copy` agrees."""
     calls: list[Call] = []
@@ -253,6 +271,18 @@ def _supersede(streams: list[Stream], most_copies: int, may_copy: Callable[[], b
             stream.superseded.add(number)
             calls.append(call)
     return calls
+
+
+def _supersede_oldest(stream: Stream, may_copy: Callable[[], bool]) -> list[Call]:
+    """Takes only the first such call, if it is small."""
+    for number, call in stream.attempts.items():
+        if number in stream.superseded or call.outcome.done():
+            continue
+        if call.copies >= _MOST_BYPASS_COPIES or call.size > _MOST_SCOUT_BYTES or not may_copy():
+            break
+        stream.superseded.add(number)
+        return [call]
+    return []
 
 
 def _take_packet(waiting: list[Call]) -> list[Call]:

@@ -47,6 +47,7 @@ class Stream:
         self._reached = _ROUTES_ID
         self._reached_at_ticks: deque[int] = deque()
         self._quiet_ticks = 0
+        self._overtaken_ticks = 0
         self._doublings = 0
 
     def send(self, calls: list[Call], ask_routes: bool) -> None:
@@ -69,6 +70,9 @@ class Stream:
         self._reached_at_ticks.append(self._reached)
         while len(self._reached_at_ticks) > patience:
             self._fail_before(self._reached_at_ticks.popleft(), self._late)
+        copied = takewhile(self.superseded.__contains__, self.attempts)
+        is_overtaken = self._quiet_ticks and any(self.attempts[number].is_settled for number in copied)
+        self._overtaken_ticks = self._overtaken_ticks + 1 if is_overtaken else 0
         resting = self.lasting and self.opened and not self.attempts
         self._quiet_ticks = 0 if resting and not self.unavailable else self._quiet_ticks + 1
         # Behind a load balancer, only a new connection can lead to another node.
@@ -77,6 +81,10 @@ class Stream:
 
     def is_silent(self, ticks: int) -> bool:
         return bool(self.attempts) and self._quiet_ticks >= ticks
+
+    def is_overtaken(self, ticks: int) -> bool:
+        """Whether it has stayed silent for so long after the copy of one of its oldest calls was settled."""
+        return self.is_silent(ticks) and self._overtaken_ticks >= ticks
 
     def receiving(self) -> None:
         self._quiet_ticks = 0

@@ -19,6 +19,8 @@ export function membersOf({ members }: Request<unknown>): string {
 /** One request, from its first attempt to its outcome. */
 export class Call<T = unknown> {
   ended = false;
+  /** Whether it has ended with a yes or a no. */
+  settled = false;
   /** The attempts that ended with neither a yes nor a no. */
   failures = 0;
   timeouts = 0;
@@ -84,6 +86,7 @@ export class Call<T = unknown> {
   #end(outcome: Outcome<T>): void {
     if (this.ended) return;
     this.ended = true;
+    this.settled = outcome.kind !== 'unknown';
     this.#deadline.release(this);
     this.#resolve?.(outcome);
     this.#resolve = undefined;

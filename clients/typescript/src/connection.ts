@@ -28,6 +28,11 @@ export function newAgent({ url, ca, address }: Endpoint): http.Agent {
   return url.startsWith('https:') ? new https.Agent({ ...options, ca }) : new http.Agent(options);
 }
 
+/** Makes the next request open a new connection. */
+export function closeIdle(agent: http.Agent): void {
+  for (const socket of Object.values(agent.freeSockets).flat()) socket?.destroy();
+}
+
 function always(address: string): LookupFunction {
   const family = isIP(address);
   return (_name, { all }, found) => setImmediate(found, null, all ? [{ address, family }] : address, family);

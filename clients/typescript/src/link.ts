@@ -1,6 +1,6 @@
 import type { Agent } from 'node:http';
 import type { Call } from './call.js';
-import { type Endpoint, newAgent } from './connection.js';
+import { closeIdle, type Endpoint, newAgent } from './connection.js';
 import { type JsonObject, noAnswer, type Problem } from './outcome.js';
 import { readRoutes, type SlotRange } from './routing.js';
 import { type Attempt, Stream, type StreamOwner } from './stream.js';
@@ -25,6 +25,8 @@ const MOST_COPIES = 2;
 const MOST_BYPASS_BYTES = 64 * 1024;
 /** The same while other streams are answered, and so share that line. */
 const MOST_BYPASS_BYTES_BESIDE_OTHERS = 8 * 1024;
+/** The most for the one call that is copied from a stream with more than that. */
+const MOST_SCOUT_BYTES = 2 * 1024;
 /** A load balancer may have given the first few to the same silent node. */
 const MOST_BYPASS_COPIES = 4;
 
@@ -52,6 +54,8 @@ export class Link implements StreamOwner {
   readonly #silenceTicks: number;
   readonly #streams = new Set<Stream>();
   #lasting: Stream | undefined;
+  /** A lasting stream has opened, so no gateway keeps a stream's first call back until its last has come. */
+  #isUnbuffered = false;
   #unsent: Call[] = [];
   /** Retries that wait for the next tick, to share a new connection. */
   readonly #detours: Call[] = [];
@@ -166,19 +170,29 @@ export class Link implements StreamOwner {
     return calls.concat(supersede(this.#streams, MOST_COPIES, mayCopy));
   }
 
-  /** Copies the calls of silent streams to a new one, which a load balancer may give to another node. */
+  /**
+   * Copies the calls of silent streams to a new one, which a load balancer may give to another node. If they are too many, it
+   * copies only the oldest. On a slow line a copy cannot overtake that call, so a stream on which it does is given up.
+   */
   bypass(mayCopy: () => boolean): void {
+    if (this.#lasting?.opened) this.#isUnbuffered = true;
+    if (this.#isUnbuffered) this.#close([...this.#streams].filter((stream) => stream.isOvertaken(this.#silenceTicks)));
     if (this.#ticks % this.#silenceTicks > 0) return;
     const mostBytes = this.#quietTicks < this.#silenceTicks ? MOST_BYPASS_BYTES_BESIDE_OTHERS : MOST_BYPASS_BYTES;
     const silent = [...this.#streams].filter((stream) => stream.isSilent(this.#silenceTicks));
     const waiting = silent.flatMap((stream) => [...stream.attempts.values()]).filter((attempt) => !attempt.superseded);
-    if (waiting.reduce((bytes, { call }) => bytes + call.bytes, 0) > mostBytes) return;
+    const areFew = waiting.reduce((bytes, { call }) => bytes + call.bytes, 0) <= mostBytes;
+    if (!areFew && !this.#isUnbuffered) return;
     for (const stream of silent) {
       const isSpent = !stream.lasting && [...stream.attempts.values()].every((attempt) => attempt.superseded);
       if (isSpent && this.#streams.size >= MOST_STREAMS) this.#close([stream]);
     }
     if (this.#streams.size >= MOST_STREAMS) return;
-    for (const call of supersede(silent, MOST_BYPASS_COPIES, mayCopy)) {
+    const calls = areFew
+      ? supersede(silent, MOST_BYPASS_COPIES, mayCopy)
+      : silent.flatMap((stream) => supersedeOldest(stream, mayCopy));
+    if (calls.length > 0) closeIdle(this.#agent);
+    for (const call of calls) {
       call.copies++;
       this.#detours.push(call);
     }
@@ -274,6 +288,15 @@ function supersede(streams: Iterable<Stream>, mostCopies: number, mayCopy: () =>
     }
   }
   return calls;
+}
+
+/** Takes only the first such call, if it is small. */
+function supersedeOldest(stream: Stream, mayCopy: () => boolean): Call[] {
+  const oldest = [...stream.attempts.values()].find(({ call, superseded }) => !superseded && !call.ended);
+  if (!oldest || oldest.call.copies >= MOST_BYPASS_COPIES || oldest.call.bytes > MOST_SCOUT_BYTES || !mayCopy())
+    return [];
+  oldest.superseded = true;
+  return [oldest.call];
 }
 
 /** Takes the first calls from a list, and drops those that have ended. */

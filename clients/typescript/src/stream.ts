@@ -37,6 +37,7 @@ export class Stream {
   #reached = ROUTES_ID;
   readonly #reachedAtTicks: number[] = [];
   #quietTicks = 0;
+  #overtakenTicks = 0;
   #doublings = 0;
 
   /** @param lasting whether its request goes on after the first packet */
@@ -65,6 +66,11 @@ export class Stream {
     return this.attempts.size > 0 && this.#quietTicks >= ticks;
   }
 
+  /** Whether it has stayed silent for so long after the copy of one of its oldest calls was settled. */
+  isOvertaken(ticks: number): boolean {
+    return this.isSilent(ticks) && this.#overtakenTicks >= ticks;
+  }
+
   send(calls: Call[], askRoutes: boolean): void {
     let packet = askRoutes ? ROUTES : '';
     if (this.attempts.size === 0) this.#doublings = 0;
@@ -83,10 +89,18 @@ export class Stream {
     const patience = attemptTicks * 2 ** this.#doublings;
     this.#reachedAtTicks.push(this.#reached);
     while (this.#reachedAtTicks.length > patience) this.#failBefore(this.#reachedAtTicks.shift() ?? 0, this.#late);
+    this.#overtakenTicks = this.#quietTicks > 0 && this.#hasSettledCopy() ? this.#overtakenTicks + 1 : 0;
     const resting = this.lasting && this.opened && this.attempts.size === 0;
     if (resting && !this.unavailable) this.#quietTicks = 0;
     // Behind a load balancer, only a new connection can lead to another node.
     else if (++this.#quietTicks > (resting ? patience / 4 : patience)) this.connection.close(this.#late);
+  }
+
+  #hasSettledCopy(): boolean {
+    for (const { call, superseded } of this.attempts.values()) {
+      if (!superseded || call.settled) return superseded;
+    }
+    return false;
   }
 
   #failBefore(endId: number, why: Problem): void {

@@ -34,7 +34,7 @@ final class Addresses {
     }
 
     private final Map<String, Passed> passed = new ConcurrentHashMap<>();
-    /** When each name last answered 500 or more. */
+    /** When each name was last {@linkplain #avoidOldConnections unavailable}. */
     private final Map<String, Long> unavailableNanos = new ConcurrentHashMap<>();
     private final Map<String, Integer> streams = new ConcurrentHashMap<>();
     private final Executor lookUps;
@@ -54,6 +54,11 @@ final class Addresses {
         return all.size() < 2
                 ? null
                 : all.get(Math.floorMod(streams.merge(url.getAuthority(), 1, Integer::sum) - 1, all.size()));
+    }
+
+    /** For a while, gives each request to a URL a new connection, which a load balancer may give to another node. */
+    void avoidOldConnections(URI url) {
+        unavailableNanos.put(url.getAuthority(), System.nanoTime());
     }
 
     /** @param toFirst sends the request with the JDK's client */
@@ -89,11 +94,10 @@ final class Addresses {
 
         CompletableFuture<Answer> start() {
             result.whenComplete((answer, failure) -> {
-                if (failure == null && answer.status() >= 500)
-                    unavailableNanos.put(target.getAuthority(), System.nanoTime());
+                if (failure == null ? answer.status() >= 500 : result.isCancelled()) avoidOldConnections(target);
                 if (failure != null || answer.status() >= 500) passOver();
             });
-            if (turn == 0) sendToFirst();
+            if (turn == 0 && mayReuse()) sendToFirst();
             else
                 lookUps.execute(this::choose);
             return result;
@@ -108,11 +112,14 @@ final class Addresses {
         private void choose() {
             List<InetAddress> all = lookUp(target);
             if (result.isDone()) return;
-            Long unavailable = unavailableNanos.get(target.getAuthority());
-            boolean mayReuse = unavailable == null || System.nanoTime() - unavailable >= RETURN_NANOS;
-            if (all.isEmpty() || (turn % all.size() == 0 && mayReuse)) sendToFirst();
+            if (all.isEmpty() || (turn % all.size() == 0 && mayReuse())) sendToFirst();
             else
                 exchanges.execute(() -> sendToAny(all));
+        }
+
+        private boolean mayReuse() {
+            Long unavailable = unavailableNanos.get(target.getAuthority());
+            return unavailable == null || System.nanoTime() - unavailable >= RETURN_NANOS;
         }
 
         private void sendToFirst() {

@@ -223,6 +223,20 @@ final class Attempts {
         return errands;
     }
 
+    /** Gives up only the oldest written call that still counts, if it has at most this size. */
+    synchronized @Nullable Errand supersedeOldest(int mostBytes) {
+        for (Packet packet : packets.values()) {
+            for (int i = 0; packet.written && i < packet.errands.size(); i++) {
+                Errand errand = packet.errands.get(i);
+                if (errand == null || packet.superseded.get(i) || errand.call.hasEnded()) continue;
+                if (errand.size > mostBytes) return null;
+                packet.superseded.set(i);
+                return errand;
+            }
+        }
+        return null;
+    }
+
     /** Looks at the packets from the oldest, until one is not {@code due}. */
     private List<Attempt> takeIf(Predicate<Packet> due, BiPredicate<Packet, Errand> wanted) {
         List<Attempt> taken = new ArrayList<>();

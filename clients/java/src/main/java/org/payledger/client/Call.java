@@ -80,6 +80,12 @@ final class Call<T> {
         return decided != null || ended != 0;
     }
 
+    /** Whether it has ended with a yes or a no. */
+    boolean isSettled() {
+        Outcome<T> result = decided;
+        return result != null && !(result instanceof Outcome.Unknown);
+    }
+
     CompletableFuture<Outcome<T>> outcome() {
         return outcome;
     }

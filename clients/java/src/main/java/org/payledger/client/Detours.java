@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Streams for the calls that a URL keeps failing to serve. It may be a load balancer's, which can give another node only to a
- * new connection. So one that answers 503 is replaced, and one that serves is kept while such calls come. They say nothing of
+ * new connection. So one that answers 503 or falls silent is replaced, and one that serves is kept while such calls come. They say nothing of
  * the URL's health, and take no room from other calls.
  */
 final class Detours {
@@ -51,12 +51,16 @@ final class Detours {
                 stream.retire();
         }
         Stream newest = streams.peekLast();
-        if (node != null && (newest == null || newest.hasSaidUnavailable()) && streams.size() < MOST
+        if (node != null && (newest == null || newest.hasSaidUnavailable() || isSilent(newest)) && streams.size() < MOST
                 && nowNanos - nextOpeningNanos >= 0) {
             nextOpeningNanos = nowNanos + transport.silence().toNanos();
             streams.add(new Stream(node, transport, () -> {}, () -> {}, () -> {}));
             streams.getLast().start(authorization);
         }
         return !streams.isEmpty();
+    }
+
+    private boolean isSilent(Stream stream) {
+        return stream.hasOpened() ? stream.isSilent() : stream.quietNanos() > 2 * transport.silence().toNanos();
     }
 }

@@ -99,6 +99,11 @@ final class RealSurroundings implements Surroundings {
     }
 
     @Override
+    public void avoidOldConnections(URI url) {
+        addresses.avoidOldConnections(url);
+    }
+
+    @Override
     public @Nullable InetAddress streamAddress(URI url) {
         return addresses.forStream(url);
     }

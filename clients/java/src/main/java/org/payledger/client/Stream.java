@@ -140,6 +140,11 @@ final class Stream {
         return silent || slow;
     }
 
+    /** Like {@link #isSilent}, whatever its node says of itself. */
+    boolean hasFallenSilent() {
+        return silent && !isClosed();
+    }
+
     /** Whether its node says that it is outside the leading region. */
     boolean isFar() {
         return far;
@@ -203,7 +208,7 @@ final class Stream {
         }
         // Refusals that come at once leave no call waiting, and behind a load balancer only a new stream leads elsewhere.
         if (unavailable && System.nanoTime() - unavailableSinceNanos >= transport.attemptNanos(0) / 4) retire();
-        if (isSilent() && (load() == 0 || quietNanos() >= transport.attemptNanos(0))) close(Reply.late(node));
+        if (isSilent() && (load() == 0 || quietNanos() >= transport.attemptNanos(0))) abandon();
     }
 
     /** Has other nodes try its calls too, as far as the budget of resends allows. */
@@ -212,6 +217,23 @@ final class Stream {
         transport.resends().spend(errands.written().size());
         errands.written().forEach(Errand::copy);
         errands.unwritten().forEach(Errand::move);
+    }
+
+    /** Has another stream try its oldest call too, if that has at most this size. Returns the call if so. */
+    @Nullable
+    Call<?> copyOldestTo(Stream other, int mostBytes) {
+        Errand oldest = transport.resends().available() == 0 ? null : attempts.supersedeOldest(mostBytes);
+        if (oldest == null) return null;
+        transport.resends().spend(1);
+        oldest.resent();
+        oldest.call.watchDeadline();
+        other.add(oldest);
+        return oldest.call;
+    }
+
+    /** Closes it as one that has not answered in time. Its calls are tried again. */
+    void abandon() {
+        close(Reply.late(node));
     }
 
     /** Closes it if it has no calls. */

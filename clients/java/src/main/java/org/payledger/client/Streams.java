@@ -28,7 +28,7 @@ import tools.jackson.databind.JsonNode;
  * <p>Streams to nodes outside the leading region stay open, and get calls only while no other is well.
  */
 final class Streams {
-    private static final Duration TICK = Duration.ofMillis(25);
+    static final Duration TICK = Duration.ofMillis(25);
     /** A command that makes a call or two has no use for a stream. */
     private static final int CALLS_TO_START = 8;
     private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(30);
@@ -88,6 +88,7 @@ final class Streams {
     private final Transport transport;
     private final String authorization;
     private final Detours detours;
+    private final Bypass bypass;
     private final int urls;
     private final List<Lane> lanes = new ArrayList<>();
     private final Map<URI, Lane> gatewayLanes = new LinkedHashMap<>();
@@ -117,6 +118,7 @@ final class Streams {
         this.transport = transport;
         this.authorization = authorization;
         detours = new Detours(transport, authorization);
+        bypass = new Bypass(transport, detours);
         // Each client has its own order, so that many of them cover a large cluster evenly.
         List<URI> order = new ArrayList<>(nodes);
         Collections.shuffle(order);
@@ -226,6 +228,7 @@ final class Streams {
                 if (stream.isSilent()) stream.sendElsewhere();
             }
         }
+        bypass.tend(destinations.streams());
         sendBacklog();
         if (isOutage()) tryOldestWithoutStream();
         boolean detouring = detours.tend();

@@ -34,6 +34,9 @@ interface Surroundings extends Executor {
     @Nullable
     SSLContext streamTls();
 
+    /** Says that the connections which it has kept to a URL may lead to a silent node. */
+    default void avoidOldConnections(URI url) {}
+
     /** The address for a new stream, or null for its name's first. It may block. */
     default @Nullable InetAddress streamAddress(URI url) {
         return null;

@@ -9,22 +9,26 @@ import java.net.Socket;
 
 /** A TCP load balancer. Each connection stays with the port that was its target when the connection was made. */
 final class Balancer implements AutoCloseable {
-    /** Passes on all that a node sends on one connection. */
+    /** Passes on all that one end sends on one connection. */
     interface Relay {
-        void pass(InputStream fromNode, OutputStream toClient) throws IOException, InterruptedException;
+        void pass(InputStream from, OutputStream to) throws IOException, InterruptedException;
     }
 
     private final ServerSocket server = new ServerSocket(0, 256, InetAddress.getLoopbackAddress());
     private volatile int target;
 
     Balancer(int target, Relay answers) throws IOException {
+        this(target, InputStream::transferTo, answers);
+    }
+
+    Balancer(int target, Relay requests, Relay answers) throws IOException {
         this.target = target;
         Thread.startVirtualThread(() -> {
             try {
                 while (true) {
                     Socket client = server.accept();
                     Socket node = new Socket(InetAddress.getLoopbackAddress(), this.target);
-                    Thread.startVirtualThread(() -> relay(client, node, InputStream::transferTo));
+                    Thread.startVirtualThread(() -> relay(client, node, requests));
                     Thread.startVirtualThread(() -> relay(node, client, answers));
                 }
             } catch (IOException _) {

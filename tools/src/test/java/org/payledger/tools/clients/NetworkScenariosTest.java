@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.channels.SocketChannel;
@@ -11,15 +12,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.payledger.testkit.KnownIssue;
 import org.payledger.tools.cluster.LocalCluster;
 import org.payledger.tools.everyday.Programs;
 
@@ -59,21 +63,54 @@ class NetworkScenariosTest extends Scenarios {
         }
     }
 
-    /** The call ends before its first attempt would. Java keeps several streams to a URL instead, and copies among those. */
+    /** The call ends before its first attempt would. */
     @ParameterizedTest
     @EnumSource(names = {"TYPESCRIPT", "PYTHON"})
     void aClientBehindABalancerCopiesACallPastASilentNode(Language language) throws Exception {
         payPastASilentNode(language, 1);
     }
 
-    @Test
-    @KnownIssue(symptom = "unknown timeout")
-    void aLargeBurstIsCopiedPastASilentNodeToo() throws Exception {
-        payPastASilentNode(Language.TYPESCRIPT, 1000);
+    @ParameterizedTest
+    @EnumSource
+    void aLargeBurstIsCopiedPastASilentNodeToo(Language language) throws Exception {
+        payPastASilentNode(language, 1000);
+    }
+
+    /** Copies of it would fill a slow line. */
+    @ParameterizedTest
+    @EnumSource(names = {"TYPESCRIPT", "PYTHON"})
+    void aLargeBurstIsNotCopiedWhileNewConnectionsAreSilentToo(Language language) throws Exception {
+        var line = new ReentrantLock();
+        var sent = new StringBuffer();
+        try (var balancer = new Balancer(firstPort(), watching(piece -> sent.append(new String(piece, US_ASCII))),
+                watching(_ -> {
+                    line.lock();
+                    line.unlock();
+                }));
+                Driver client = client(language,
+                        Map.of("urls", List.of(balancer.url()), "attempt_timeout_ms", 16_000))) {
+            payWaves(client, 2);
+            line.lock();
+            var burst = IntStream.range(0, 1000).mapToObj(i -> client.start("pay", key("held" + i), order(5))).toList();
+            Thread.sleep(Duration.ofSeconds(4));
+            int calls = sent.toString().split("-held", -1).length - 1;
+            line.unlock();
+            assertApplied(burst);
+            assertThat(calls).isLessThan(1500);
+        }
+    }
+
+    private static Balancer.Relay watching(Consumer<byte[]> watcher) {
+        return (in, out) -> {
+            byte[] piece = new byte[8192];
+            for (int count = in.read(piece); count > 0; count = in.read(piece)) {
+                watcher.accept(Arrays.copyOf(piece, count));
+                out.write(piece, 0, count);
+            }
+        };
     }
 
     @Test
-    @KnownIssue(symptom = "unknown timeout")
     void theJavaClientCopiesACallThoughAllItsStreamsAreSilent() throws Exception {
         payPastASilentNode(Language.JAVA, 1);
     }
@@ -90,6 +127,31 @@ class NetworkScenariosTest extends Scenarios {
                         Map.of("urls", List.of(balancer.url()), "attempt_timeout_ms", 32_000))) {
             assertThat(verdict(client.start(Duration.ofSeconds(30), "pay", key("first"), order(5)).join()))
                     .isEqualTo("applied");
+        }
+    }
+
+    /** The JDK keeps connections, and each that leads to the silent node would take an attempt twice as long as the last. */
+    @Test
+    void theJavaClientRetriesAListOnANewConnection() throws Exception {
+        var pauses = new AtomicInteger();
+        var lost = new AtomicInteger();
+        var opened = new CountDownLatch(3);
+        try (var balancer = new Balancer(firstPort(), (in, out) -> {
+            int before = pauses.get();
+            opened.countDown();
+            opened.await();
+            byte[] piece = new byte[8192];
+            int count = in.read(piece);
+            for (; count > 0 && pauses.get() == before; count = in.read(piece))
+                out.write(piece, 0, count);
+            if (count > 0) lost.incrementAndGet();
+            in.transferTo(OutputStream.nullOutputStream());
+        }); Driver client = client(Language.JAVA, Map.of("urls", List.of(balancer.url())))) {
+            assertThat(IntStream.range(0, 3).mapToObj(_ -> client.start("partitions")).toList())
+                    .allMatch(read -> verdict(read.join()).equals("found"));
+            pauses.incrementAndGet();
+            assertThat(client.value("partitions").intValue()).isPositive();
+            assertThat(lost).hasValue(1);
         }
     }
 
