@@ -270,6 +270,23 @@ final class PayoutTermsTest extends TermsScript {
     }
 
     @Test
+    void debitsShareNoGrantsThatStricterTermsWouldWithhold() {
+        setTerms(0, 1, 5);
+        applied(transfer(BANK, shop, 101));
+        soldOn(1, 50);
+        soldOn(2, 50);
+        for (int shard = 1; shard <= 2; shard++) {
+            var _ = new Race(0, message -> message instanceof Command.Ask ask
+                    && ask.evidence().stream().anyMatch(Evidence.Sold.class::isInstance), debitOn(shard, 100));
+        }
+        setTerms(1, 0, 0);
+        Race second = new Race(2, Query.PartAndSales.class::isInstance, debitOn(2, 100));
+        assertThat(payable()).containsExactly(201L, 100L, 0L, 101L);
+        applied(debitOn(1, 100));
+        assertThat(reason(second.finish())).isEqualTo(Refusal.Reason.INSUFFICIENT_FUNDS);
+    }
+
+    @Test
     void aDebitOnAnotherShardNeedsOneSweepThoughSalesCameWhileItAsked() {
         setTerms(1, 0, 0);
         applied(transfer(BANK, shop, 100));

@@ -20,7 +20,6 @@ import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.PayoutTerms;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.TransactionId;
-import org.payledger.testkit.KnownIssue;
 
 /** A backlog of debits on nearly empty, split accounts, whose callers keep retrying, must drain. */
 @Tag("slow")
@@ -65,7 +64,6 @@ final class ContentionTest {
     }
 
     @Test
-    @KnownIssue(symptom = "PartAndSales.*to be less than")
     void merchantsWithTermsThatRunOutNeedFewCallsFromSixGatewaysToo() {
         assertDrainsUnderTerms(3, 6, 1000);
     }

@@ -157,7 +157,7 @@ public final class SubAccounts {
         return new Reply.Provided(new Evidence.Grant(home.id(), counters));
     }
 
-    /** Under payout terms the asker's own rights may be withheld, so it gives them all up, and is granted its whole debit. */
+    /** Under payout terms the asker's own rights may be withheld, so it gives them all up, and spends only what is granted. */
     private Reply grantPayable(Command.Ask ask, Account home, Link link) {
         if (postings.sales.putsOffReading()) return Reply.LATER;
         Need need = ask.need();
@@ -167,7 +167,7 @@ public final class SubAccounts {
         boolean takesLess = payable.signum() > 0 && mayTakeLess(ask, home, link);
         // What the asker gave after its report counts against its grant, and a debit with a limit would settle for the rest.
         if (swept == null || (need.upTo() != null && !swept.counters().given().equals(link.counters().received()))
-                || (payable.compareTo(wanted) < 0 && !takesLess)) {
+                || (payable.add(shared(ask, home, link, swept)).compareTo(wanted) < 0 && !takesLess)) {
             postings.turns.await(need, wanted);
             return new Reply.Lacking(ownedSlots.shard,
                     List.of(postings.need(home, need.debit(), wanted, false, need.upTo(), null).ranked(need.rank())));
@@ -177,6 +177,18 @@ public final class SubAccounts {
         Counters counters = link.counters().give(wanted.min(payable));
         book.setLink(home, link.with(counters));
         return new Reply.Provided(new Evidence.Grant(home.id(), counters, swept.earned()));
+    }
+
+    /**
+     * What the asker has been granted for rivals since it reported. Debits on one shard share that, or the first of them would
+     * empty the home, and the others' sweeps would take it all back. The asker still spends no more than it was given in all.
+     */
+    private Exact shared(Command.Ask ask, Account home, Link link, Evidence.Sold.Part swept) {
+        if (!header.follows(RuleVersion.V0_9) || ask.need().upTo() != null
+                || !postings.withholding.isCovered(home, ask.evidence()))
+            return Exact.ZERO;
+        Exact returned = link.counters().received().subtract(swept.counters().given());
+        return swept.counters().dueFrom(link.counters()).subtract(returned.max(Exact.ZERO)).max(Exact.ZERO);
     }
 
     private boolean mayTakeLess(Command.Ask ask, Account home, Link link) {

@@ -42,11 +42,20 @@ public final class Withholding {
 
     /**
      * How much of some of a home's rights the request may spend. That is nothing until it brings the parts' reports.
-     * Rights that are anywhere else count as spent, so a debit on another shard must get its whole amount from here.
+     * Rights that are anywhere else count as spent.
      */
     Exact payable(Account home, Exact rights, List<Evidence> evidence) {
         Evidence.Sold reports = reportsFor(home, evidence);
-        if (reports == null) return Exact.ZERO;
+        return reports == null ? Exact.ZERO : surplus(home, rights, reports).max(Exact.ZERO);
+    }
+
+    /** Whether a home's own rights cover its debt and all that is withheld, so that whatever it has granted is payable. */
+    boolean isCovered(Account home, List<Evidence> evidence) {
+        Evidence.Sold reports = reportsFor(home, evidence);
+        return reports != null && surplus(home, home.rights(), reports).signum() >= 0;
+    }
+
+    private Exact surplus(Account home, Exact rights, Evidence.Sold reports) {
         Map<Integer, Counters> swept = new HashMap<>();
         reports.parts().forEach(part -> swept.put(part.shard(), part.counters()));
         Exact left = rights.subtract(home.debt());
@@ -57,7 +66,7 @@ public final class Withholding {
             left = left.subtract(link.counters().received().subtract(given).max(Exact.ZERO));
         }
         SalesWindow window = windowOf(home);
-        return left.subtract(reports.sales().plus(sales.within(home, window)).withheld(window.terms())).max(Exact.ZERO);
+        return left.subtract(reports.sales().plus(sales.within(home, window)).withheld(window.terms()));
     }
 
     /** A part as it was when it gave up its rights for this request, or null if it has not. */
