@@ -155,6 +155,17 @@ class DamageTest {
     }
 
     @Test
+    void aFileThatCannotBeOpenedAgainIsNotCalledDamaged() throws IOException {
+        byte[] intact = new byte[Medium.ALIGNMENT];
+        Path file = Files.write(root.resolve("merged"), intact);
+        var comparison = new CacheComparison(file, intact.length,
+                (path, _, into) -> into.put(Files.readAllBytes(path)));
+        Files.delete(file);
+        comparison.compare(0, ByteBuffer.wrap(intact));
+        assertThat(comparison.mend()).isZero();
+    }
+
+    @Test
     void aFlippedBitAnywhereIsThrown() throws IOException {
         for (Path file : neededFiles()) {
             byte[] intact = Files.readAllBytes(file);

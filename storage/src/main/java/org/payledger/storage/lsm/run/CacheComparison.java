@@ -3,11 +3,13 @@ package org.payledger.storage.lsm.run;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,12 +32,13 @@ public final class CacheComparison {
     public CacheComparison(Path file, long fileBytes, Medium medium) {
         this.file = file;
         this.medium = medium;
-        isPossible = fromMedium(0, 1).hasRemaining() || fromMedium(fileBytes - 1, 1).hasRemaining();
+        isPossible = isReadable(0) || isReadable(fileBytes - 1);
     }
 
     /** Takes bytes that have been read through the cache. */
     public void compare(long offset, ByteBuffer cached) {
-        if (isPossible && !cached.equals(fromMedium(offset, cached.remaining())))
+        ByteBuffer onDisk = isPossible ? fromMedium(offset, cached.remaining()) : null;
+        if (onDisk != null && !cached.equals(onDisk))
             differing.add(new Piece(offset, cached.remaining(), checksumOf(cached)));
     }
 
@@ -66,12 +69,19 @@ public final class CacheComparison {
         return crc.getValue();
     }
 
-    /** Empty if they cannot be read. */
-    private ByteBuffer fromMedium(long offset, int length) {
+    private boolean isReadable(long offset) {
+        ByteBuffer bytes = fromMedium(offset, 1);
+        return bytes != null && bytes.hasRemaining();
+    }
+
+    /** Empty if they cannot be read. Null if the file cannot be opened, as once a merge has deleted it, which says nothing of the disk. */
+    private @Nullable ByteBuffer fromMedium(long offset, int length) {
         int before = (int) (offset % Medium.ALIGNMENT);
         var blocks = ByteBuffer.allocate(Math.ceilDiv(before + length, Medium.ALIGNMENT) * Medium.ALIGNMENT);
         try {
             medium.read(file, offset - before, blocks);
+        } catch (FileSystemException _) {
+            return null;
         } catch (IOException _) {
             blocks.clear();
         }
