@@ -35,6 +35,7 @@ import org.payledger.storage.lsm.run.Probe;
 import org.payledger.storage.lsm.run.Region;
 import org.payledger.storage.lsm.run.Retention;
 import org.payledger.storage.lsm.run.Run;
+import org.payledger.storage.lsm.run.RunFile;
 import org.payledger.storage.lsm.run.Segment;
 import org.payledger.storage.lsm.run.Shape;
 import org.payledger.storage.lsm.summary.SummaryFile;
@@ -446,11 +447,21 @@ final class Forest {
         StoreView view = cachingView();
         workers.urgently(() -> {
             try (view) {
-                reads.accept(view);
+                readTwiceIfNeeded(reads, view);
             } catch (RuntimeException e) {
+                if (e instanceof RunFile.Failure failure) failure.repeatOnce();
                 LOG.debug("A fetch from {} failed", home, e);
             }
         }, wake);
+    }
+
+    /** An error that passes must not reach the owner, which would halt. */
+    private static void readTwiceIfNeeded(Consumer<StoreReader> reads, StoreView view) {
+        try {
+            reads.accept(view);
+        } catch (RunFile.Failure _) {
+            reads.accept(view);
+        }
     }
 
     long layerChanges() {

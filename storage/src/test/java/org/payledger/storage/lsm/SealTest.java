@@ -28,7 +28,6 @@ import org.payledger.storage.lsm.bytes.Bytes;
 import org.payledger.storage.lsm.run.RunInfo;
 import org.payledger.storage.lsm.summary.SummaryFile;
 import org.payledger.storage.lsm.summary.SummaryPage;
-import org.payledger.testkit.KnownIssue;
 
 /** Keys whose filters do not fit in memory, and the uses of keys, are found through a summary on disk. */
 @Tag("slow")
@@ -160,7 +159,6 @@ class SealTest {
     }
 
     @Test
-    @KnownIssue(symptom = "the owner's reads")
     void theOwnerDoesNotWaitForADiskThatHasJustFailedAFetch() {
         live(3);
         restart(INDEX_BYTES);
@@ -172,6 +170,22 @@ class SealTest {
         node.machine.disk().failReads(() -> ++reads > 0);
         assertThat(catchThrowable(() -> store.get(Table.CLAIMS, key(1)))).isInstanceOf(UncheckedIOException.class);
         assertThat(reads).as("the owner's reads").isZero();
+
+        node.machine.disk().failReads(() -> false);
+        assertThat(store.get(Table.CLAIMS, key(1))).as("once the disk reads again").isNotNull();
+    }
+
+    @Test
+    void norDoesItMeetAnErrorThatAFetchMetOnce() {
+        live(3);
+        restart(INDEX_BYTES);
+        node.machine.disk().failReads(() -> ++reads == 1);
+        var fetched = new CompletableFuture<Boolean>();
+        store.fetch(view -> view.get(Table.CLAIMS, key(1)), () -> fetched.complete(true));
+        node.await(fetched);
+
+        assertThat(reads).isPositive();
+        assertThat(store.get(Table.CLAIMS, key(1))).isNotNull();
     }
 
     @Test

@@ -18,10 +18,28 @@ import org.payledger.storage.files.UnreadableFile;
  * that collide open a channel of their own, since one that is interrupted would close a shared channel for all.
  */
 public final class RunFile {
+    /** The disk has failed a read. */
+    public static final class Failure extends UncheckedIOException {
+        private final transient RunFile file;
+        private final long offset;
+
+        private Failure(RunFile file, long offset, IOException cause) {
+            super(cause);
+            this.file = file;
+            this.offset = offset;
+        }
+
+        /** Has the next read of that place fail in the same way, without waiting for the disk. */
+        public void repeatOnce() {
+            file.repeated.set(this);
+        }
+    }
+
     public final Path path;
     private final boolean staysOpen;
     private final Runnable whenMissing;
     private final AtomicReference<@Nullable FileChannel> idle = new AtomicReference<>();
+    private final AtomicReference<@Nullable Failure> repeated = new AtomicReference<>();
     private @Nullable CacheComparison comparison;
 
     /** @param staysOpen false for the files that pile up with history, which must not each hold a descriptor */
@@ -46,6 +64,8 @@ public final class RunFile {
     }
 
     public void read(long offset, ByteBuffer into) {
+        Failure known = repeated.get();
+        if (known != null && known.offset == offset && repeated.compareAndSet(known, null)) throw known;
         int length = into.remaining();
         try {
             FileChannel handle = idle.getAndSet(null);
@@ -62,7 +82,7 @@ public final class RunFile {
             whenMissing.run();
             throw damaged("the file is missing");
         } catch (IOException e) {
-            throw new UncheckedIOException(
+            throw new Failure(this, offset,
                     e instanceof UnreadableFile ? e : new UnreadableFile(path, offset, length, e));
         }
     }
