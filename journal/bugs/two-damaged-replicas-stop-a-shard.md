@@ -17,4 +17,12 @@ We did not let it vote from its log alone. A sound replica that lags could then 
 
 **Cost.** A request for a manifest has a new form, which earlier releases refuse. The copy goes one chunk at a time, and needs room beside the old state. All replicas then have one origin.
 
-**What is left.** Damage in the last file of the log, on a majority of the replicas, still needs a forced quorum. Nothing then shows what they had promised (`oneSoundReplicaMendsTwoWhoseLastLogFileIsDamaged`).
+**What is left.** Damage in the last file of the log, on a majority of the replicas, still needed a forced quorum, [until later](damage-in-the-last-log-file.md).
+
+**The same rows damaged on every replica, with no archive,** stay an open bug (`StateRepairTest.aShardWithNoArchiveComesBackToo`). No copy of them is left, so these were only weighed.
+
+| Idea | Why not |
+|---|---|
+| Replay the log | It has been dropped, in the test too |
+| Find the flipped bit by the block's CRC | It would pass the test. But a disk spoils sectors, and about one spoiled block of 4 KiB in 130,000 would look like one flipped bit, and be "mended" into wrong rows |
+| Take each block from a replica that has it sound | The replicas' files differ, so it would have to go by ranges of keys at one log index. That helps only where different rows are damaged, and is not built |

@@ -34,6 +34,8 @@ public record Checkpoints(Path directory) {
     static final String FILES = "files";
     private static final String MANIFEST = "manifest";
     private static final String DRAFT = "draft";
+    private static final String OLD = "old";
+    private static final String NEW = "new";
     private static final long SMALL_FILE_BYTES = 1 << 20;
     private static final SealedFile FORMAT = new SealedFile(0x504c4350, 2);
 
@@ -43,6 +45,8 @@ public record Checkpoints(Path directory) {
      * @throws Damaged if they are not
      */
     public Manifest latest(Format earlier) throws IOException {
+        if (Files.notExists(directory) && Files.exists(swap().resolve(OLD)) && Files.exists(swap().resolve(NEW)))
+            commitReplacement();
         List<Long> indexes = indexes();
         if (indexes.isEmpty()) return Manifest.NONE;
         // A process that was killed may have left the rename in the page cache.
@@ -147,6 +151,34 @@ public record Checkpoints(Path directory) {
                 described.trails(), described.landmarks());
         commit(Objects.requireNonNull(draft.getParent()), manifest);
         return manifest;
+    }
+
+    /** Returns an empty set of checkpoints, which is to take the place of all these. */
+    public Checkpoints beginReplacement() throws IOException {
+        dropReplacement();
+        return new Checkpoints(swap().resolve(NEW));
+    }
+
+    /** It takes two renames. After a crash between them, {@link #latest} makes the second. */
+    public void commitReplacement() throws IOException {
+        if (Files.exists(directory)) {
+            Files.move(directory, swap().resolve(OLD), StandardCopyOption.ATOMIC_MOVE);
+            Disk.sync(swap());
+        }
+        Files.move(swap().resolve(NEW), directory, StandardCopyOption.ATOMIC_MOVE);
+        Disk.sync(Objects.requireNonNull(directory.getParent()));
+        dropReplacement();
+    }
+
+    /** Call it before these checkpoints are given up, or one that a crash has left could take their place. */
+    public void dropReplacement() throws IOException {
+        if (Files.notExists(swap())) return;
+        Disk.deleteTree(swap());
+        Disk.sync(Objects.requireNonNull(directory.getParent()));
+    }
+
+    private Path swap() {
+        return directory.resolveSibling("swap");
     }
 
     /** Deletes every draft, and the checkpoints that are not listed. No draft may be in use. */

@@ -207,8 +207,9 @@ public final class Log implements Closeable {
 
     /** Writes one batch. The entries replace any that the log has from the first one's index on. */
     public void write(HardState state, long commit, List<Entry> entries) throws IOException {
-        List<Change> changes = new ArrayList<>(entries.size() + 2);
-        if (!state.equals(contents.state())) changes.add(new Change.Stated(state));
+        List<Change> changes = new ArrayList<>(entries.size() + 3);
+        // With the state beside them, entries are of use even if an earlier batch is damaged.
+        if (!entries.isEmpty() || !state.equals(contents.state())) changes.add(new Change.Stated(state));
         if (!entries.isEmpty() && entries.getFirst().index() <= contents.lastIndex()) {
             changes.add(new Change.Cut(entries.getFirst().index()));
         }

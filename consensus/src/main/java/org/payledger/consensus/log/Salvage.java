@@ -28,15 +28,17 @@ public final class Salvage {
         return keep((rest, format) -> goesOnFrom(checkpoint, rest, format), directory, earlier);
     }
 
-    /** The same for another replica's checkpoint, whose last entry the sound files must hold too. */
+    /** The same for another replica's checkpoint, whose last entry must be sound too. The damage may be in that entry's own file. */
     public static boolean holding(Lineage lineage, Position last, Path directory, Supplier<Log.Format> earlier)
             throws IOException {
-        return keep((rest, _) -> {
+        Need need = (rest, _) -> {
             Change.Start start = rest.restate();
             Contents.Slot slot = rest.slot(last.index());
             return start != null && start.state().lineage().equals(lineage) && slot != null
                     && slot.entry().position().equals(last);
-        }, directory, earlier);
+        };
+        return keep(need, directory, earlier)
+                || (SoundTail.copy(lineage, last, directory, earlier.get()) && keep(need, directory, earlier));
     }
 
     private static boolean keep(Need need, Path directory, Supplier<Log.Format> earlier) throws IOException {

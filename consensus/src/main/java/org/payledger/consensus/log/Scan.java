@@ -9,7 +9,7 @@ import org.payledger.storage.UnknownFormat;
 
 /** Reads a log's segments, oldest first, and tells a torn tail from damage. */
 final class Scan {
-    private record Header(int version, long serial, int recordBytes) {}
+    record Header(int version, long serial, int recordBytes) {}
 
     final Contents contents = new Contents();
     /** The serial of the last sound batch, or 0. */
@@ -86,7 +86,7 @@ final class Scan {
         }
     }
 
-    private static @Nullable Header header(Window file, int offset, Segment segment) throws IOException {
+    static @Nullable Header header(Window file, int offset, Segment segment) throws IOException {
         ByteBuffer body = file.body(offset, offset + Batch.HEADER_BYTES);
         if (body == null || body.remaining() != Batch.HEADER_BODY_BYTES) return null;
         int version = body.getInt();
@@ -95,7 +95,7 @@ final class Scan {
     }
 
     /** Whether every record of the batch at an offset passes its checksum. */
-    private static boolean isSound(Window file, int offset, Header header) throws IOException {
+    static boolean isSound(Window file, int offset, Header header) throws IOException {
         for (int at = offset + Batch.HEADER_BYTES, end = at + header.recordBytes(); at < end;) {
             ByteBuffer body = file.body(at, end);
             if (body == null) return false;

@@ -127,7 +127,8 @@ final class Lookout {
         // The arbiter announces an election that it agrees to, so it is asked last.
         answers.thenComposeAsync(_ -> ownObjection(found.values(), run.lineage)
                 .map(own -> CompletableFuture.completedFuture(Optional.of(own)))
-                .orElseGet(() -> site.roster().arbiter().objectionToElecting(site.group(), historyOf(run.lineage), isFirst)),
+                .orElseGet(() -> site.roster().arbiter().objectionToElecting(site.group(), historyOf(run.lineage),
+                        isFirst)),
                 site.loop())
                 .thenAcceptAsync(objected -> run.handle(() -> {
                     asking = false;

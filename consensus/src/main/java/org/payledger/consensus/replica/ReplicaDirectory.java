@@ -77,16 +77,10 @@ public final class ReplicaDirectory {
         link(state, checkpoints(), described, nonce);
     }
 
-    /** The same in place of all others, even later ones. A crash may leave none, which counts as damage. */
+    /** The same in place of all others, even later ones. */
     void replaceCheckpoints(Path state, Manifest described, long nonce) throws IOException {
-        Path swap = root.resolve("swap");
-        Path present = checkpoints().directory();
-        Disk.deleteTree(swap);
-        link(state, new Checkpoints(swap.resolve("new")), described, nonce);
-        if (Files.exists(present)) Files.move(present, swap.resolve("old"), StandardCopyOption.ATOMIC_MOVE);
-        Files.move(swap.resolve("new"), present, StandardCopyOption.ATOMIC_MOVE);
-        Disk.sync(root);
-        Disk.deleteTree(swap);
+        link(state, checkpoints().beginReplacement(), described, nonce);
+        checkpoints().commitReplacement();
     }
 
     private static void link(Path state, Checkpoints into, Manifest described, long nonce) throws IOException {
@@ -159,6 +153,7 @@ public final class ReplicaDirectory {
     /** Replaces the replica with an empty one that is marked as damaged. Its files stay until it has caught up. */
     void renew(int node, Lineage lineage, long logId) throws IOException {
         String suffix = "-" + Long.toHexString(logId);
+        checkpoints().dropReplacement();
         // Whichever of the two a crash leaves behind, the replica is then damaged, empty or whole.
         for (Path old : List.of(log(), checkpoints().directory())) {
             if (!Files.exists(old)) continue;

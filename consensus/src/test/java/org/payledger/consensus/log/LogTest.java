@@ -114,6 +114,46 @@ class LogTest {
     }
 
     @Test
+    void aSalvagedLogHasItsLastStateAndEveryEntryFromTheCopysOn() throws IOException {
+        Log written = created(1);
+        List<Entry> entries = new ArrayList<>();
+        HardState state = FIRST;
+        for (int step = 1; step <= 30; step++) {
+            if (random.nextInt(4) == 0) state = new HardState(Lineage.FIRST, step, step, random.nextBoolean());
+            if (step > 2 && random.nextInt(6) == 0) entries.removeLast();
+            List<Entry> added = random.nextInt(4) == 0 ? List.of() : List.of(entry(entries.size() + 1, 3000 + step));
+            if (added.isEmpty()) added = List.copyOf(entries.subList(Math.max(0, entries.size() - 1), entries.size()));
+            else
+                entries.addAll(added);
+            written.write(state, 0, added);
+        }
+        SimulatedDisk.Snapshot before = disk.snapshot();
+        int withinAFile = 0;
+        for (int trial = 0; trial < 300; trial++) {
+            disk.restore(before);
+            List<Path> files = Disk.list(directory);
+            Path file = files.get(random.nextInt(files.size() - 1));
+            byte[] bytes = Files.readAllBytes(file);
+            int page = random.nextInt(bytes.length / Batch.PAGE_BYTES) * Batch.PAGE_BYTES;
+            Arrays.fill(bytes, page + (random.nextBoolean() ? 0 : Batch.HEADER_BYTES), page + Batch.PAGE_BYTES,
+                    (byte) 7);
+            Files.write(file, bytes);
+            int from = random.nextInt(entries.size());
+            if (!Salvage.holding(Lineage.FIRST, entries.get(from).position(), directory, EarlierFiles::new)) {
+                assertThat(Disk.list(directory)).isEqualTo(files);
+                continue;
+            }
+            Log log = open();
+            assertThat(log.state()).isEqualTo(state);
+            assertThat(log.serial()).isEqualTo(written.serial());
+            assertThat(log.read(from + 1, Long.MAX_VALUE)).map(Entry::position)
+                    .isEqualTo(entries.stream().skip(from).map(Entry::position).toList());
+            if (!files.contains(Disk.list(directory).getLast())) withinAFile++;
+        }
+        assertThat(withinAFile).as("the logs whose sound tail was copied").isPositive();
+    }
+
+    @Test
     void noCorruptionChangesOrDropsAnEntryUnnoticed() throws IOException {
         List<Entry> entries = LongStream.rangeClosed(1, 12).mapToObj(index -> entry(index, random.nextInt(6000)))
                 .toList();

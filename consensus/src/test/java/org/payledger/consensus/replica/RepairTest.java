@@ -13,10 +13,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.consensus.checkpoint.Checkpoints;
 import org.payledger.consensus.core.Trust;
+import org.payledger.consensus.migration.EarlierFiles;
 import org.payledger.storage.files.Disk;
 import org.payledger.storage.files.UnreadableFile;
-import org.payledger.testkit.KnownIssue;
 
 /** Damage beside another fault, and sectors that the disk cannot read. */
 class RepairTest {
@@ -185,7 +186,6 @@ class RepairTest {
     }
 
     @Test
-    @KnownIssue(symptom = "waited for one leader")
     void oneSoundReplicaMendsTwoWhoseLastLogFileIsDamaged() throws IOException {
         group.await(group.propose(group.leader(), 1));
         group.write(3);
@@ -196,6 +196,44 @@ class RepairTest {
         group.startAll();
 
         group.write(1);
+        group.awaitAgreement();
+        group.hint.forEach(this::assertWell);
+    }
+
+    @Test
+    void aCrashAsACopyReplacesTheCheckpointsLeavesTheCopy() throws IOException {
+        group.write(3);
+        group.awaitAgreement();
+        group.await(group.replica(1).checkpoint());
+        group.kill(1);
+        Checkpoints checkpoints = group.directory(1).checkpoints();
+        long index = checkpoints.latest(new EarlierFiles()::manifest).index();
+        Path copy = checkpoints.beginReplacement().directory();
+        Files.createDirectories(copy.resolveSibling("old"));
+        Files.move(checkpoints.directory(), copy);
+
+        assertThat(checkpoints.latest(new EarlierFiles()::manifest).index()).isPositive().isEqualTo(index);
+    }
+
+    @Test
+    void theyKeepTheLaterEntriesThatItLacks() throws IOException {
+        int behind = group.followers().getFirst();
+        List<Integer> damaged = List.of(group.leader(), group.followers().getLast());
+        group.await(group.propose(group.leader(), 1));
+        group.write(2);
+        group.awaitAgreement();
+        group.kill(behind);
+        group.write(3);
+        long acknowledged = group.status(group.leader()).appliedIndex();
+        for (int node : damaged) {
+            group.kill(node);
+            spoil(node, Harm.RECENT_LOG);
+        }
+        group.startAll();
+
+        assertThat(group.status(group.leader()).appliedIndex()).isGreaterThan(acknowledged);
+        group.write(1);
+        group.awaitAgreement();
     }
 
     @Test
