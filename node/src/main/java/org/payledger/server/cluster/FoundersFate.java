@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.payledger.codec.Codec;
+import org.payledger.ledger.gateway.Gateway;
 import org.payledger.server.routing.BackgroundGateway;
 
 /**
@@ -20,13 +21,20 @@ record FoundersFate(BackgroundGateway gateway) {
     private record Fate(List<Integer> dismissed, boolean started) {}
 
     /**
-     * Whether the operator has given up all of a shard's founders, and the register has the word of any that started. A
-     * forced quorum on shard 0 may have lost the answer.
+     * Whether the operator has given up a founder, without which the shard could not stand a further fault. Before cluster version 9 it takes
+     * all of them. The register must have the word of any that started, which a forced quorum on shard 0 may have lost.
      */
     static boolean mayBeDismissed(ClusterMap map, int shard) {
-        return !Era.followsAForcedQuorum(map.version())
-                && map.isFounding(shard)
-                && map.holdersOf(shard).stream().allMatch(node -> map.member(node).state() == Member.State.DRAINING);
+        if (Era.followsAForcedQuorum(map.version()) || !map.isFounding(shard)) return false;
+        long staying = staying(map, map.holdersOf(shard));
+        return staying == 0 || (staying < map.holdersOf(shard).size() && map.clusterVersion() >= Gateway.VERSION_9);
+    }
+
+    private static long staying(ClusterMap map, List<Integer> nodes) {
+        return nodes.stream().filter(node -> node >= map.members().size() || switch (map.member(node).state()) {
+            case DRAINING, REMOVED -> false;
+            case JOINING, ACTIVE, DEAD -> true;
+        }).count();
     }
 
     /** Completes with whether the founders that a map names may start. */
@@ -36,12 +44,16 @@ record FoundersFate(BackgroundGateway gateway) {
                 .thenApply(fate -> !fate.dismissed.containsAll(founders));
     }
 
-    /** Completes with whether none of them has started, or ever will. */
+    /**
+     * Completes with whether they have not started together, and never will. Too few of the dismissed may stay in the cluster to be all
+     * of some later founders, since those could then never start.
+     */
     CompletableFuture<Boolean> dismiss(ClusterMap map, int shard) {
         List<Integer> founders = map.holdersOf(shard);
-        return change(map, shard,
-                fate -> new Fate(Stream.concat(fate.dismissed.stream(), founders.stream()).distinct().toList(), false))
-                .thenApply(fate -> fate.dismissed.containsAll(founders));
+        return change(map, shard, fate -> {
+            List<Integer> dismissed = Stream.concat(fate.dismissed.stream(), founders.stream()).distinct().toList();
+            return staying(map, dismissed) < founders.size() ? new Fate(dismissed, false) : fate;
+        }).thenApply(fate -> fate.dismissed.containsAll(founders));
     }
 
     /** Completes with whether it is certain that no founder has started the shard so far. */

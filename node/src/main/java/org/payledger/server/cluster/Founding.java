@@ -59,8 +59,8 @@ final class Founding {
     }
 
     private CompletableFuture<ClusterMap> noteUnstarted(ClusterMap map) {
-        return CompletableFuture.allOf(map.shardsOn(node.self()).stream().filter(map::isFounding)
-                .map(shard -> fate.isUnstarted(map, shard).thenAccept(isSo -> {
+        return CompletableFuture.allOf(IntStream.range(0, map.placements().size()).filter(map::isFounding)
+                .mapToObj(shard -> fate.isUnstarted(map, shard).thenAccept(isSo -> {
                     if (isSo) unstarted.add(shard);
                 })).toArray(CompletableFuture<?>[]::new)).thenApply(_ -> map);
     }
@@ -116,14 +116,15 @@ final class Founding {
 
     private CompletableFuture<Void> found(List<Integer> shards, ClusterMap latest) {
         return CompletableFuture.allOf(toFound(latest).stream().filter(shards::contains)
-                .map(shard -> fate.start(latest, shard).thenCompose(may -> may && hosts.get(shard) == null
-                        ? hosts.found(shard, latest.holdersOf(shard), isFirstTime(shard))
-                                .thenRunAsync(() -> open.accept(shard), node.loop())
-                        : DONE))
+                .map(shard -> dismissFounders(latest, shard).thenCompose(_ -> fate.start(latest, shard))
+                        .thenCompose(may -> may && hosts.get(shard) == null
+                                ? hosts.found(shard, latest.holdersOf(shard), isFirstTime(shard))
+                                        .thenRunAsync(() -> open.accept(shard), node.loop())
+                                : DONE))
                 .toArray(CompletableFuture<?>[]::new));
     }
 
-    /** A shard that is meant for this node now, and whose founders were drained before they started it, is named anew. */
+    /** A shard that is meant for this node now, and which has lost a founder to a drain before any started it, is named anew. */
     private CompletableFuture<Void> dismissFounders(ClusterMap map) {
         return CompletableFuture.allOf(IntStream.range(0, map.placements().size())
                 .filter(shard -> map.placements().get(shard).goal().contains(node.self())

@@ -154,6 +154,8 @@ final class ReplacedSurvivorTest {
     }
 
     private void assertKept(List<Integer> lost, Reply paid) {
+        // If one of them catches up from the log and two by a copy, the survivor must stay until a copy has been compared.
+        script.compareCopies();
         lost.forEach(script::start);
         script.awaitWell();
         assertThat(script.balance(shop)).isEqualTo(11);

@@ -12,7 +12,6 @@ import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Member;
 import org.payledger.server.cluster.Member.State;
 import org.payledger.simulator.disk.SimulatedDisk;
-import org.payledger.testkit.KnownIssue;
 import org.payledger.tools.chaos.history.Operation;
 import org.payledger.tools.chaos.history.Operation.OpenAccount;
 import org.payledger.tools.simulation.Invariants.Excuse;
@@ -130,27 +129,36 @@ final class ReshapingTest {
         }
     }
 
-    /** The founders that are left cannot tell whether the lost one and an earlier disk of the other have served. */
     @Test
-    @KnownIssue(symptom = "its leaders.*not to be empty")
     void aNewShardThatLostItsFoundersAsItStartedNeedsNoForceRequest() {
         try (var script = new Script(1)) {
             loseTheFoundersAsTheyStart(script);
             assertThat(script.cluster.leadersOf(1)).as("its leaders").isNotEmpty();
+            script.awaitWell();
+            assertThat(script.cluster.map().holdersOf(1)).containsExactlyInAnyOrder(0, 1, 3);
         }
     }
 
+    /** Like any shard, it cannot stand a death and a reboot at once. */
     @Test
     void aNewShardThatLostItsFoundersAsItStartedCanBeForced() {
         try (var script = new Script(1)) {
             Cluster cluster = script.cluster;
-            loseTheFoundersAsTheyStart(script);
-            assertThat(cluster.map().holdersOf(0)).containsExactlyInAnyOrder(0, 1, 3);
+            script.addACell();
+            script.awaitWell();
+            script.change(0, map -> map.withShards(2));
+            cluster.demand("its start", () -> cluster.status(3, 1).isPresent());
+            script.kill(5);
+            cluster.machine(4).losePower();
+            script.start(4);
+            script.add(0, 6, 5);
+            script.runFor(30);
+            assertThat(cluster.map().isFounding(1)).isTrue();
             assertThat(cluster.leadersOf(1)).isEmpty();
 
-            script.force(0, 1);
+            script.force(3, 1);
             script.awaitWell();
-            assertThat(cluster.map().member(2).state()).isEqualTo(State.REMOVED);
+            assertThat(cluster.map().member(5).state()).isEqualTo(State.REMOVED);
         }
     }
 
