@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Exact;
 import org.payledger.ledger.model.AccountKind;
@@ -16,6 +17,7 @@ import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
 import org.payledger.server.audit.findings.Finding;
 import org.payledger.server.audit.findings.Findings;
+import org.payledger.storage.DamagedStore;
 import org.payledger.storage.FileCheck;
 import org.payledger.storage.ViewTakenBack;
 
@@ -63,6 +65,9 @@ final class Pass {
     private int nextSlot;
     private long accounts;
     private long accountsInSlot;
+    private Consumer<DamagedStore> whenStateIsDamaged = damage -> {
+        throw damage;
+    };
 
     /**
     * The observer sees each transaction once.
@@ -86,12 +91,26 @@ final class Pass {
         this.sweep = new Sweep(new Marks(findings, sample, rounds), rounds, sequels, wholeUpTo);
         this.observer = (view, position, time, cause) -> {
             if (position <= observed) return;
-            sequels.checkRecord(view, position, cause);
+            try {
+                sequels.checkRecord(view, position, cause);
+            } catch (DamagedStore damage) {
+                whenStateIsDamaged.accept(damage);
+            }
             definitions.checkRecord(view, position, time, cause);
             observer.observe(view, position, time, cause);
             observed = position;
         };
         first = new JournalReader(findings, this.observer);
+    }
+
+    /** Has it only report a transaction's state that it cannot read, so that the balances are still checked. */
+    void goPastDamagedStates(Consumer<DamagedStore> report) {
+        whenStateIsDamaged = report;
+    }
+
+    /** Whether the observer has seen every transaction that the journal had when the pass began. */
+    boolean hasShownAll() {
+        return balancesChecked || observed >= wholeUpTo;
     }
 
     long records() {

@@ -1,5 +1,6 @@
 package org.payledger.server.audit;
 
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -15,6 +16,7 @@ import org.payledger.ledger.store.Table;
 import org.payledger.server.audit.findings.Findings;
 import org.payledger.server.host.log.WrongRows;
 import org.payledger.server.host.verification.Proof;
+import org.payledger.storage.DamagedStore;
 import org.payledger.storage.ViewTakenBack;
 
 /** The checks of a replica's {@link Proof}: a {@link Pass}, and then its keys. It samples nothing, asks no other node, and names rows instead of findings. */
@@ -35,6 +37,8 @@ public final class RowProof implements Proof.Check, Findings.Subjects {
     private final ReservationCheck reservations;
     private final long mostBytes;
     private @Nullable Queue<Stage> stages;
+    private boolean hasJustFailed;
+    private @Nullable RuntimeException damage;
 
     public RowProof(int node, int shard, LedgerRules rules, SlotMap slots, WrongRows found, int neighbours) {
         mostBytes = Math.min(Pass.URGENT_BYTES, Pass.NODE_BYTES / Math.max(1, neighbours));
@@ -44,6 +48,7 @@ public final class RowProof implements Proof.Check, Findings.Subjects {
         findings = new Findings(node, shard, new Ids(rules), this);
     }
 
+    /** A stage is given up if two steps in a row cannot read. That failure is thrown only once the other stages have ended. */
     @Override
     public boolean advance(StoreReader view) {
         long deadlineNanos = System.nanoTime() + (view.lastPosition() > FEW_RECORDS ? STEP : NO_HURRY).toNanos();
@@ -51,10 +56,18 @@ public final class RowProof implements Proof.Check, Findings.Subjects {
             if (stages == null) stages = begin(view);
             while (!stages.isEmpty() && stages.element().advance(view, deadlineNanos))
                 stages.remove();
-            return stages.isEmpty();
+            hasJustFailed = false;
         } catch (ViewTakenBack _) {
             return false;
+        } catch (DamagedStore | UncheckedIOException failure) {
+            hasJustFailed = !hasJustFailed;
+            if (hasJustFailed) return false;
+            if (stages == null) throw failure;
+            damage = failure;
+            stages.remove();
         }
+        if (stages.isEmpty() && damage != null) throw damage;
+        return stages.isEmpty();
     }
 
     private Queue<Stage> begin(StoreReader view) {
@@ -62,7 +75,10 @@ public final class RowProof implements Proof.Check, Findings.Subjects {
         var pass = new Pass(findings, new Rights(null, findings, true), _ -> true,
                 new Sample(0, 0, view.lastPosition()), mostBytes,
                 null, results::observe);
-        return new ArrayDeque<>(List.of(pass::advance, results::advance, reservations::advance));
+        pass.goPastDamagedStates(failure -> damage = failure);
+        // The results can be compared only with all of the journal.
+        Stage ofResults = (rows, deadlineNanos) -> !pass.hasShownAll() || results.advance(rows, deadlineNanos);
+        return new ArrayDeque<>(List.of(pass::advance, ofResults, reservations::advance));
     }
 
     @Override
