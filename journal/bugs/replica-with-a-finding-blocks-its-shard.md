@@ -16,4 +16,4 @@ So it only halts, and copies the peer that asks for its vote. After a restart th
 
 **Cost.** The shard answers 503 for the length of a full check.
 
-**What is left.** If a leader and its copy give different answers while the third replica is down, no digest differs, so neither checks its rows. We did not attempt that. `SoleSourceTest.aShardServesIfOnlyItsLeaderHasCorrectedARow` shows it.
+**What is left.** If a leader and its copy give different answers while the third replica is down, no digest differs, so neither checks its rows. [That stopped the whole shard too](dissenting-copy-stops-its-shard.md).

@@ -140,7 +140,6 @@ final class SoleSourceTest extends DivergenceScript {
     }
 
     @Test
-    @KnownIssue(symptom = "\\[a sound account's balance\\]")
     void aShardServesIfOnlyItsLeaderHasCorrectedARow() {
         int copy = (leader + 1) % 3;
         copyFromTheLeader(copy);
@@ -149,6 +148,8 @@ final class SoleSourceTest extends DivergenceScript {
         assertUnanswered(gateway -> gateway.find(transfer.id()));
         cluster.scheduler.runFor(Duration.ofMinutes(1));
         assertThatCode(this::balanceOfBob).as("a sound account's balance").doesNotThrowAnyException();
+        assertThat(call(payment("later", "bob", 1))).isInstanceOf(Outcome.Applied.class);
+        assertUnanswered(gateway -> gateway.find(transfer.id()));
     }
 
     @Test

@@ -54,6 +54,12 @@ public final class Poll {
         return votes.values();
     }
 
+    boolean hasContradicted(int follower, Vote own) {
+        Vote vote = votes.get(follower);
+        return vote != null && vote.opinion.kind() == Opinion.Kind.GIVEN && !vote.opinion.bearsOut(own.opinion)
+                && vote.opinion.isComparableWith(own.opinion);
+    }
+
     boolean hasHeard(int follower) {
         return votes.containsKey(follower);
     }

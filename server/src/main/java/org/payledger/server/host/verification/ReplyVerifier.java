@@ -77,7 +77,7 @@ public final class ReplyVerifier {
     /** About the entries that have yet to be applied here, in order. */
     private final ArrayDeque<Asking> ofEntries = new ArrayDeque<>();
     private volatile @Nullable Disagreement disagreement;
-    /** Followers of the leader's origin, since another replica has had another answer. They no longer stand in for that one. */
+    /** Followers of the leader's origin that did not object when another replica had another answer. They no longer stand in for that one. */
     private final Set<Integer> discredited = ConcurrentHashMap.newKeySet();
     /** How long a follower has lately taken over the leader. */
     private long usualNanos;
@@ -313,7 +313,8 @@ public final class ReplyVerifier {
             if ((verdict == Verdict.OUTVOTED || verdict == Verdict.CONTRADICTED) && !crossCheck.inDispute())
                 disagree(verdict == Verdict.OUTVOTED);
             if (verdict == Verdict.CONTRADICTED)
-                order.stream().filter(ReplyVerifier.this::isTwin).forEach(discredited::add);
+                order.stream().filter(node -> isTwin(node) && !poll.hasContradicted(node, Objects.requireNonNull(own)))
+                        .forEach(discredited::add);
             if (verdict == Verdict.CONFIRMED && !order.isEmpty() && hasFollowers()) proof.confirmedByAnother();
             if (verdict == Verdict.MIXED) proof.besideAnotherRelease();
             if (verdict == Verdict.ALONE)
