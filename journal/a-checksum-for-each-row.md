@@ -40,4 +40,13 @@ A sole source is one machine, and whatever checks it runs on that machine. A che
 | Repeat the full check without pause | It finds the row after a pass, which takes about 6 s for each million payments. A request that comes sooner still uses it |
 | Answer nothing without a second source | Exact. But a forced quorum, a shard of one replica, and a death beside a fresh copy would then never serve, and each is promised to |
 
-The test's fault is made by writing a wrong row with a right hash, behind the shard's back. Comparing the store's sums with the shard's digest would catch just that, and no fault of real memory, since the shard makes both from one value. So we did not build it.
+The test's fault is made by writing a wrong row with a right hash, behind the shard's back. Comparing the store's sums with the shard's digest would catch just that, and no fault of real memory, since the shard makes both from one value. So we did not build it for a sole source.
+[The archive's checkpoints](bugs/checkpoint-holds-a-row-of-its-uploader.md) have that comparison, since there it leads on to a second replica. Here it would pass the test and leave the bug.
+
+A second reading looked for a large object that could be switched off on a sole source. The largest is the cache of recent payments, and a flipped bit there nearly always makes only a miss.
+
+## Why a write that has used a wrong row still stops the shard
+
+Both running replicas have the row in their checkpoints, and the write in their logs. The sound one may have applied that entry too, so it cannot be dropped, and only the right row gives its right outcome.
+A leader could rehearse its entries as soon as a check in the background finds the row, and not only once it stands alone. That would pass the test, whose row is wrong for many seconds. A write that comes
+before the finding would still stop the shard, so it was not built.

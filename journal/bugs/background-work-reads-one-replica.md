@@ -18,8 +18,7 @@ For backups we first meant to rely on the store's proof, which costs nothing. Bu
 **Cost.** A follower answers the janitor's queries too. Each backup makes every replica flush and read all its files, however little is copied. Neither was timed.
 
 **What is left.** A follower that meets 50,000 expired rows where its leader met fewer says that it cannot answer. If all do, the leader's proof stands in, as for a sole source.
-A checkpoint in the archive, and so a backup into the archive, rests on its replica's own sums. A comparison there would read the whole shard on two replicas for each checkpoint, and we did not build it.
-`UntriedRowsTest.theArchiveHoldsNoRowThatOnlyItsUploaderHasThoughItsSumsAddUp` shows it.
+A checkpoint in the archive rested on its replica's own sums, [until later](checkpoint-holds-a-row-of-its-uploader.md). A comparison there would read the whole shard on two replicas for each checkpoint, and we did not build it.
 
 We then tried a full check of the uploader's rows against its journal before each upload, with another replica asked if it finds anything. That test passed. But the check took [315 s for 50 million payments](../a-standing-proof.md),
 so an hourly checkpoint could not keep up beyond about 600 million, and a planned shard holds 8 billion. Checking only small shards would have passed the test and left the bug, so it was undone.

@@ -33,3 +33,6 @@ into that Secret, and the chart can only shorten it. Records with no such time, 
 | Require an archive | The archive does tell. But `--archive none` is a documented choice, which an installer must type |
 
 A copy of the directory from before `cluster kubernetes` is the same case with no limit in time, as it is on any other machines.
+
+**A second reading** looked for something that the second pods lack. The ids of the Secret and of the volumes' claims are new, but so were the first's, and nothing that survives has recorded those. To bind the
+records to the claims, `cluster kubernetes` would have to run after the install, which is the challenge above. Applying, emptying and deleting again is, step for step, a first install.

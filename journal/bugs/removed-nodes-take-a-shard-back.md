@@ -29,3 +29,6 @@ from those copies at the same later time, out of reach of every node that was ad
 An archive is the one witness outside those disks, and with one they do not elect.
 
 **Tests.** `RemovedNodesTest`, and `BelongingTest` for each case.
+
+**A second reading** tried to break the argument at its two premises, and failed. A lease that the old nodes must renew among themselves lapses in both histories. A wait for the later nodes' calls must end in the
+first history, and the cut outlasts it in the second. Only a witness that is not put back with the disks tells them apart, and a cluster with no archive has none.

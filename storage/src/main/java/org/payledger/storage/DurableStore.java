@@ -74,6 +74,9 @@ public interface DurableStore extends Store, AutoCloseable {
     /** That of the present state. Any thread may ask. */
     Integrity integrity();
 
+    /** The sum of the hashes that have come with {@linkplain #write writes} since it was opened or restored. */
+    long writtenSum();
+
     /** A check for another thread to run. Cheap. */
     Integrity.MemoryCheck checkMemory();
 
@@ -86,7 +89,7 @@ public interface DurableStore extends Store, AutoCloseable {
     /**
      * Runs some reads on a worker, against a view, and then {@code wake} on the owner's thread. The same reads of the
      * store are then answered from memory, as far as the cache reaches. What the reads throw is dropped, since the
-     * owner's own will throw it again.
+     * owner's own will throw it again. If the disk has failed them twice, it is not asked a third time.
      */
     void fetch(Consumer<StoreReader> reads, Runnable wake);
 

@@ -38,6 +38,7 @@ public final class Shard {
     private static final byte[] NO_REPLY = new byte[0];
 
     final Components state;
+    private final HotStore rows;
     private final Function<StoreReader, Shard> opener;
     private final Replies replies;
     private final Commands commands;
@@ -58,6 +59,7 @@ public final class Shard {
 
     /** A copy fetches nothing ahead, so it need not recall what it would take for that. */
     private Shard(int number, LedgerRules rules, SlotMap genesis, HotStore rows) {
+        this.rows = rows;
         state = new Components(number, rules, genesis, rows);
         opener = view -> new Shard(number, rules, genesis, new HotStore(new Overlay(view)));
         replies = new Replies(state.header, state.journal, state.payments, state.holds);
@@ -222,6 +224,11 @@ public final class Shard {
      */
     public long digest() {
         return state.header.digest();
+    }
+
+    /** See {@link HotStore#writtenSum}. */
+    public long writtenSum() {
+        return rows.writtenSum();
     }
 
     /** A hash of the replies to commands since the last call, the same on every replica. If it throws, the state is still whole. */

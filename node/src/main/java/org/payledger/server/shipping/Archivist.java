@@ -48,7 +48,8 @@ final class Archivist {
         }
     }
 
-    private record Export(Checkpoint.Name name, Checkpoint described, CompletableFuture<Void> written) {}
+    /** @param isConfirmed completes once the files are written too */
+    private record Export(Checkpoint.Name name, Checkpoint described, CompletableFuture<Boolean> isConfirmed) {}
 
     private final int self;
     private final Loop loop;
@@ -113,9 +114,15 @@ final class Archivist {
                 return Optional.<Export>empty();
             return Optional.of(new Export(new Checkpoint.Name(mark.index(), shard.clock(), wanted.chunk()),
                     new Checkpoint(mark, shard.forcings(), self, null, List.of(), volumesIn(store)),
-                    store.export(state).thenRun(() -> requireNoFault(host, store.integrity()))));
-        }).exceptionally(_ -> Optional.empty()).thenCompose(found -> found.map(export -> export.written
-                .thenCompose(_ -> loop.offload(Loop.Workers.BACKGROUND, () -> {
+                    store.export(state).thenRun(() -> requireNoFault(host, store.integrity()))
+                            .thenCombine(host.confirmState(), (_, isConfirmed) -> isConfirmed)));
+        }).exceptionally(_ -> Optional.empty()).thenCompose(found -> found.map(export -> export.isConfirmed
+                .thenCompose(isConfirmed -> loop.offload(Loop.Workers.BACKGROUND, () -> {
+                    if (!isConfirmed) {
+                        LOG.info("The state of shard {} is not confirmed, so another replica is to upload its own",
+                                host.number());
+                        return Notice.Answer.UNABLE;
+                    }
                     CheckpointUpload.run(archive, wanted.stretch(), export.name, export.described, state);
                     return new Notice.Answer(Notice.State.DONE, prune(archive, destination, wanted, export.name));
                 }))).orElse(CompletableFuture.completedFuture(Notice.Answer.UNABLE)));

@@ -60,7 +60,7 @@ final class HostParts {
         batches = new Batches(number, peers.self(), loop, state, clock, clusterVersion, timekeeper, replica::status);
         soundTime = new SoundTime(replica::status);
         proof = new Proof(number, loop, state, replica, checks, this::isContested);
-        crossCheck = new CrossCheck(number, loop, peers, replica, this::hasFinding, proof::whenProved);
+        crossCheck = new CrossCheck(number, loop, peers, replica, this::hasFinding, state::isProved, proof::whenProved);
         polls = new ReplyVerifier(number, peers.self(), loop, replica, crossCheck, proof);
         opinions = new ReplyAttester(loop, state, replica);
         rehearsals = new Rehearsals(state, replica, proof::wrongRows, unvouched);

@@ -3,6 +3,7 @@ package org.payledger.tools.simulation;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -102,6 +103,22 @@ abstract class DivergenceScript {
             return true;
         });
         cluster.demand("the damage", done::isDone);
+    }
+
+    /** Writes as the shard itself does, so that the row has a right checksum and is in the digest. */
+    void miswrite(int node, Consumer<Store> change) {
+        alter(node, _ -> change.accept(
+                (Store) fieldOf(fieldOf(requireNonNull(host(node).shardIfOpen()), "state"), "store")));
+    }
+
+    private static Object fieldOf(Object owner, String name) {
+        try {
+            Field field = owner.getClass().getDeclaredField(name);
+            field.setAccessible(true);
+            return requireNonNull(field.get(owner));
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError(name, e);
+        }
     }
 
     long balanceOfBob() {

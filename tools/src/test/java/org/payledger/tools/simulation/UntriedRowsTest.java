@@ -21,6 +21,7 @@ import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.shard.state.RowKeys;
+import org.payledger.ledger.store.Integrity;
 import org.payledger.ledger.store.RowHash;
 import org.payledger.ledger.store.Slice;
 import org.payledger.ledger.store.Table;
@@ -125,9 +126,7 @@ final class UntriedRowsTest extends DivergenceScript {
     void norIsItAcknowledgedByASurvivorThatFetchesItFromTheArchive() throws IOException {
         keepBobsSpentBalance();
         copyFromTheLeader(followers.getFirst());
-        var changed = requireNonNull(cluster.up(leader)).change(map -> map.withArchive(Bucket.SETTINGS));
-        cluster.demand("an archived checkpoint", () -> !cluster.bucket.store.namesWith(".manifest").isEmpty());
-        cluster.scheduler.runFor(Duration.ofSeconds(10));
+        archiveTheWrongRow();
         int survivor = followers.getLast();
         cluster.machine(survivor).kill();
         assertUnanswered(bobPays("again", 400));
@@ -138,7 +137,6 @@ final class UntriedRowsTest extends DivergenceScript {
         cluster.start(survivor);
         cluster.scheduler.runFor(Duration.ofSeconds(10));
         ClusterMap map = cluster.map();
-        assertThat(changed).isCompleted();
         cluster.diary.rebuiltFromArchive.add(0);
         cluster.invariants.excuse(survivor, Invariants.Excuse.ROTTEN);
         new CopyRequest(NodeProcess.directoryOn(cluster.machine(survivor).disk()), 0).make(map,
@@ -156,10 +154,7 @@ final class UntriedRowsTest extends DivergenceScript {
     void aRestoreDoesNotBringBackSuchAWrite() throws IOException {
         keepBobsSpentBalance();
         copyFromTheLeader(followers.getFirst());
-        var changed = requireNonNull(cluster.up(leader)).change(map -> map.withArchive(Bucket.SETTINGS));
-        cluster.demand("an archived checkpoint", () -> !cluster.bucket.store.namesWith(".manifest").isEmpty());
-        cluster.scheduler.runFor(Duration.ofSeconds(10));
-        assertThat(changed).isCompleted();
+        archiveTheWrongRow();
         cluster.machine(followers.getLast()).kill();
         assertUnanswered(bobPays("again", 400));
         cluster.scheduler.runFor(Duration.ofSeconds(10));
@@ -187,7 +182,6 @@ final class UntriedRowsTest extends DivergenceScript {
     }
 
     @Test
-    @KnownIssue(symptom = "the payee's restored balance.*but was: 500")
     void theArchiveHoldsNoRowThatOnlyItsUploaderHasThoughItsSumsAddUp() throws IOException {
         byte[] key = RowKeys.account("ann");
         var before = host(leader).locally((_, store) -> requireNonNull(store.get(Table.ACCOUNTS, key)));
@@ -196,13 +190,61 @@ final class UntriedRowsTest extends DivergenceScript {
         byte[] row = before.join();
         alter(leader, store -> store.write(Table.ACCOUNTS, key, key.length, row, 0, row.length,
                 RowHash.of(key, 0, key.length, row, 0, row.length), Slice.NOWHERE));
+        assertArchivesTheRightBalance(
+                requireNonNull(cluster.up(leader)).change(map -> map.withArchive(Bucket.SETTINGS)));
+    }
+
+    @Test
+    void norOneThatItsShardHasMadeWrongly() throws IOException {
+        byte[] key = RowKeys.account("ann");
+        var before = host(leader).locally((_, store) -> requireNonNull(store.get(Table.ACCOUNTS, key)));
+        call(bobPays("all", 500));
+        copyFromTheLeader(followers.getFirst());
         var changed = requireNonNull(cluster.up(leader)).change(map -> map.withArchive(Bucket.SETTINGS));
+        for (int step = 0; step < 1_000_000 && cluster.bucket.store.namesWith("/log/").isEmpty(); step++)
+            cluster.scheduler.runFor(Duration.ofNanos(100_000));
+        miswrite(leader, store -> store.put(Table.ACCOUNTS, key, before.join()));
+        assertArchivesTheRightBalance(changed);
+    }
+
+    @Test
+    void norOneThatItHasHadSinceBeforeARestart() throws IOException {
+        copyFromTheLeader(followers.getFirst());
+        forget(leader);
+        restartFromCheckpoints(List.of(leader), 1);
+        cluster.demand("its lead", () -> cluster.leadersOf(0).contains(leader));
+        var changed = requireNonNull(cluster.up(leader)).change(map -> map.withArchive(Bucket.SETTINGS));
+        ArchiveScript.balanceAt(cluster.bucket.store, firstArchivedPoint(changed), restored -> {
+            restored.demand("a cluster that is well", restored::isWell);
+            var isReversed = requireNonNull(restored.up(0)).hosts().iterator().next()
+                    .locally((_, store) -> store.get(Table.STATES, RowKeys.position(transfer.position())) != null);
+            restored.demand("its row", isReversed::isDone);
+            assertThat(isReversed.join()).as("the restored transfer has been reversed").isTrue();
+        });
+    }
+
+    private void assertArchivesTheRightBalance(CompletableFuture<?> changed) throws IOException {
+        assertThat(ArchiveScript.balanceAt(cluster.bucket.store, firstArchivedPoint(changed), _ -> {}))
+                .as("the payee's restored balance").isEqualTo(1_000);
+    }
+
+    /** The leader's copy uploads it, since the sound replica has no proof meanwhile, as after an upgrade. */
+    private void archiveTheWrongRow() {
+        var sound = host(followers.getLast()).locally((_, store) -> store.integrity());
+        var changed = requireNonNull(cluster.up(leader)).change(map -> map.withArchive(Bucket.SETTINGS));
+        cluster.demand("an archived checkpoint", () -> {
+            sound.thenAccept(Integrity::doubt);
+            return !cluster.bucket.store.namesWith(".manifest").isEmpty();
+        });
+        cluster.scheduler.runFor(Duration.ofSeconds(10));
+        assertThat(changed).isCompleted();
+    }
+
+    private RestorePoint firstArchivedPoint(CompletableFuture<?> changed) throws IOException {
         cluster.demand("an archived checkpoint", () -> !cluster.bucket.store.namesWith(".manifest").isEmpty());
         cluster.scheduler.runFor(Duration.ofSeconds(10));
         assertThat(changed).isCompleted();
-        RestorePoint newest = cluster.bucket.planner(cluster.map()).orElseThrow().newest().point();
-        assertThat(ArchiveScript.balanceAt(cluster.bucket.store, newest, _ -> {})).as("the payee's restored balance")
-                .isEqualTo(1_000);
+        return cluster.bucket.planner(cluster.map()).orElseThrow().newest().point();
     }
 
     @Test
@@ -349,12 +391,7 @@ final class UntriedRowsTest extends DivergenceScript {
     private int stopTheShardFarAheadOfItsSoundReplica(boolean hasArchive) {
         keepBobsSpentBalance();
         copyFromTheLeader(followers.getFirst());
-        if (hasArchive) {
-            var changed = requireNonNull(cluster.up(leader)).change(map -> map.withArchive(Bucket.SETTINGS));
-            cluster.demand("an archived checkpoint", () -> !cluster.bucket.store.namesWith(".manifest").isEmpty());
-            cluster.scheduler.runFor(Duration.ofSeconds(10));
-            assertThat(changed).isCompleted();
-        }
+        if (hasArchive) archiveTheWrongRow();
         cluster.machine(followers.getLast()).kill();
         assertUnanswered(bobPays("again", 400));
         for (int round = 0; round < 3; round++)

@@ -38,6 +38,15 @@ public final class Digests {
         return OptionalLong.empty();
     }
 
+    /** Whether another replica has had the same digest at some time after a given one. */
+    boolean agreesAfter(long time, Digests other) {
+        for (int age = 0; age < size() && time(age) > time; age++) {
+            OptionalLong theirs = other.at(time(age));
+            if (theirs.isPresent()) return theirs.getAsLong() == digest(age);
+        }
+        return false;
+    }
+
     byte[] encode() {
         ByteBuffer out = ByteBuffer.allocate(size() * 2 * Long.BYTES);
         for (int age = size() - 1; age >= 0; age--)

@@ -31,7 +31,7 @@ final class ReplyVerifierTest {
         public CompletableFuture<byte[]> exchange(int node, byte[] report) {
             asked.add(node);
             if (node == silent) return new CompletableFuture<>();
-            var answer = new CrossCheck.Report(0, 0, new byte[0], Origin.own(node), null, opinion, null);
+            var answer = new CrossCheck.Report(0, 0, new byte[0], Origin.own(node), null, opinion, null, null);
             return loop.after(Duration.ofMillis(60).toNanos()).thenApply(_ -> CrossCheck.Report.CODEC.encode(answer));
         }
     }
@@ -47,7 +47,8 @@ final class ReplyVerifierTest {
                 default -> true;
             });
     private final ReplyVerifier polls = new ReplyVerifier(0, 0, loop, leader,
-            new CrossCheck(0, loop, new Followers(), leader, () -> false, _ -> {}), then -> then.accept(false));
+            new CrossCheck(0, loop, new Followers(), leader, () -> false, () -> true, _ -> {}),
+            then -> then.accept(false));
     private final List<Integer> asked = new ArrayList<>();
     private int silent = -1;
     private Opinion opinion = Opinion.ofEntry(1, 2, 3);
