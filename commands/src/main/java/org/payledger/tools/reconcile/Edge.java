@@ -90,6 +90,7 @@ final class Edge {
             addUnrecorded(steps, all);
         }
         addOvertaken(all);
+        addUnheard(all);
         List<Row> rows = beyond;
         // The neighbour's own run may have taken such a row for another charge's.
         if (rows == null || rows.stream().anyMatch(story::mayBeOfSeveral)) return all;
@@ -185,6 +186,16 @@ final class Edge {
             all.add(new Standing(isStart ? first : step + 1, nets.getMin(), nets.getMax() + story.uncaptured(),
                     doubt("it may have been booked in pieces on both sides of")));
         }
+    }
+
+    /** A debit that the ledger first heard of as collected looks like a late capture, but was booked when it was made. */
+    private void addUnheard(List<Standing> all) {
+        Clue.Learned opening = story.opening;
+        if (latest > 0 || opening == null || opening.wholeChargeTime() == 0 || opening.charged() >= time) return;
+        if (isStart && hasRest && beyond != null && beyond.isEmpty()) return;
+        all.add(after(1,
+                excuse("it was made before --from, and may have been booked then; it should be in an earlier report",
+                        "the ledger heard of it after --to; it must not be in a later report too")));
     }
 
     private boolean isPresumed(int steps) {

@@ -335,7 +335,7 @@ class JudgeTest {
         assertThat(judge(NEW, charged(99, 105))).as("its own time puts it there").isEmpty();
         assertThat(new Judge(0, 100, 10).judge(List.of(NEW, charged(99, 105)))).as("so that report cannot lack it")
                 .extracting(Difference::finding).containsExactly(Difference.Finding.EXCUSED);
-        assertThat(judge(NEW, charged(99, 110))).isEqualTo("charge missing in report");
+        assertThat(judge(NEW, charged(99, 110))).as("it may be a slow debit").isEqualTo("charge excused");
         assertThat(judge(NEW, charged(100, 101))).isEqualTo("charge missing in report");
     }
 

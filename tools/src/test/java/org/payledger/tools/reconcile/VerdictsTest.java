@@ -258,6 +258,31 @@ class VerdictsTest {
         assertThat(books.withAdjacentReports(books.rows)).isNotEmpty();
     }
 
+    /** The ledger hears of an unlabelled debit only once it has succeeded, and it then looks like a late capture. */
+    @Test
+    void aChargeThatIsFirstHeardOfAsCollectedMayHaveBeenBookedWhenItWasMade() {
+        Row booked = row(Category.CHARGE, "ch", 1000, 2 * SECOND);
+        assertThat(findingsOfASlowCharge(0, Set.of(Side.OWN), booked)).containsExactly(Difference.Finding.EXCUSED);
+        assertThat(findingsOfASlowCharge(50, Set.of(Side.OWN))).containsExactly(Difference.Finding.EXCUSED);
+        assertThat(findingsOfASlowCharge(50, Set.of(Side.values()), booked.on(Side.PREVIOUS))).isEmpty();
+        assertThat(findingsOfASlowCharge(50, Set.of(Side.values())))
+                .containsExactly(Difference.Finding.MISSING_IN_REPORT);
+        assertThat(findingsOfASlowCharge(50, Set.of(Side.OWN), row(Category.CHARGE, "ch", 1000, 80 * SECOND)))
+                .isEmpty();
+    }
+
+    /** It is made at 2 s and heard of at 80. A period lasts 50 s, and the report before reaches back to the start. */
+    private static List<Difference.Finding> findingsOfASlowCharge(long from, Set<Side> reports, Row... rows) {
+        var period = new Period(from * SECOND, (from + 50) * SECOND, LATENESS * SECOND, reports, new Reach());
+        for (int others = 0; others < 2; others++)
+            period.reach().add(row(Category.CHARGE, "", 1, -100 * SECOND).on(Side.PREVIOUS));
+        List<Clue> clues = new ArrayList<>(List.of(rows));
+        clues.add(new Made("p", "c", 1000, "USD", SECOND, null));
+        clues.add(new Learned("p", "", true, News.PAYMENT_SUCCEEDED, "", "", 0, 0, "ch", 1000, 1000, 2 * SECOND,
+                List.of(), 80 * SECOND));
+        return new Judge(period).judge(clues).stream().map(Difference::finding).toList();
+    }
+
     @Test
     @KnownIssue(symptom = "right reports that stay excused")
     void theAdjacentReportsSettleEveryExcuse() {
