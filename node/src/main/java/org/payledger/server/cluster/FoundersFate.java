@@ -21,13 +21,15 @@ record FoundersFate(BackgroundGateway gateway) {
     private record Fate(List<Integer> dismissed, boolean started) {}
 
     /**
-     * Whether the operator has given up a founder, without which the shard could not stand a further fault. Before cluster version 9 it takes
+     * Whether the operator has given up a founder whose place another node can take. Before cluster version 9 it takes
      * all of them. The register must have the word of any that started, which a forced quorum on shard 0 may have lost.
      */
     static boolean mayBeDismissed(ClusterMap map, int shard) {
         if (Era.followsAForcedQuorum(map.version()) || !map.isFounding(shard)) return false;
         long staying = staying(map, map.holdersOf(shard));
-        return staying == 0 || (staying < map.holdersOf(shard).size() && map.clusterVersion() >= Gateway.VERSION_9);
+        List<Integer> goal = map.placements().get(shard).goal();
+        boolean hasSuccessor = staying < goal.size() && staying(map, goal) == goal.size();
+        return staying == 0 || (hasSuccessor && map.clusterVersion() >= Gateway.VERSION_9);
     }
 
     private static long staying(ClusterMap map, List<Integer> nodes) {
