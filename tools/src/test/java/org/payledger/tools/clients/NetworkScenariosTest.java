@@ -3,6 +3,7 @@ package org.payledger.tools.clients;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
@@ -15,9 +16,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -80,21 +82,18 @@ class NetworkScenariosTest extends Scenarios {
     @ParameterizedTest
     @EnumSource(names = {"TYPESCRIPT", "PYTHON"})
     void aLargeBurstIsNotCopiedWhileNewConnectionsAreSilentToo(Language language) throws Exception {
-        var line = new ReentrantLock();
-        var sent = new StringBuffer();
-        try (var balancer = new Balancer(firstPort(), watching(piece -> sent.append(new String(piece, US_ASCII))),
-                watching(_ -> {
-                    line.lock();
-                    line.unlock();
-                }));
+        var line = new AtomicReference<>(CompletableFuture.completedFuture(true));
+        var sent = new ByteArrayOutputStream();
+        try (var balancer = new Balancer(firstPort(), watching(sent::writeBytes),
+                watching(_ -> line.get().join()));
                 Driver client = client(language,
                         Map.of("urls", List.of(balancer.url()), "attempt_timeout_ms", 16_000))) {
             payWaves(client, 2);
-            line.lock();
+            line.set(new CompletableFuture<>());
             var burst = IntStream.range(0, 1000).mapToObj(i -> client.start("pay", key("held" + i), order(5))).toList();
             Thread.sleep(Duration.ofSeconds(4));
-            int calls = sent.toString().split("-held", -1).length - 1;
-            line.unlock();
+            int calls = sent.toString(US_ASCII).split("-held", -1).length - 1;
+            line.get().complete(true);
             assertApplied(burst);
             assertThat(calls).isLessThan(1500);
         }
