@@ -13,7 +13,7 @@ Writing the test showed a second way. If the charge's file lost the move instead
 - If the file may have gone back too, a later generation that waits on any shard shows the move, and so does a sale that has the charge. The file is then corrected as well.
 - Such a file asks a key's sale whether the charge has departed from it, before it takes that sale for its own.
 
-**Test.** `StripeMovesTest.aPaymentThatComesBeforeTheRepeatIsUntouchedToo` and the two after it, and `aFileThatHasLostAMoveDoesNotOverruleItsDeparture`. They build the state that a loss leaves, and then force
+**Test.** `StripeLostMovesTest.aPaymentThatComesBeforeTheRepeatIsUntouchedToo` and the two after it, and `aFileThatHasLostAMoveDoesNotOverruleItsDeparture`. They build the state that a loss leaves, and then force
 and mend the shards. The first used to force nothing, which no fix could have noticed without a read of the file in every payment. No real cluster was forced.
 
 **Cost.** If charges wait on the forced shard, its mending reads every shard's waiting charges, and the file of each of its own. Where that file's shard has been forced, it also searches every shard. On
