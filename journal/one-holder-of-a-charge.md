@@ -31,8 +31,11 @@ manual always said of labels. That only one wins, with all the refunds, does not
 
 ## Measured
 
-`StripeClaimsTest` tells eight stories with two sales in every order, and five with a name that never pays. It also pauses an event and a notification before each of their calls.
+`StripeClaimsTest` tells eleven stories with two sales in every order, and five with a name that never pays. It also pauses an event and a notification before each of their calls.
 The copies under 16 keys, the stranded losses, the notices that a hold set aside, and the comparison of names at each collecting event are gone.
+
+The first version let a key label on an unlisted connected account hold the charge, though it confirms nothing. In 56 of 900 random stories on a real node, neither payment was then confirmed. Such a label now yields
+to a notified payment.
 
 ## Cost
 
@@ -43,4 +46,3 @@ event that collects. A notification reads its sale, and the charge's file once m
 
 - A charge that was labelled on a connected account, or notified, before version 9 is not protected from a later second name.
 - After a forced quorum, a lost departure is not made again if only a notification waits under the key.
-- A key label on an unlisted connected account confirms nothing, but holds the charge if that key has paid. A notification of another payment is then refused and listed.

@@ -1953,6 +1953,7 @@ components:
         amount_withdrawn: {type: integer, format: int64, description: 'What the processor has taken for a won dispute since its win, and not given back, if anything.'}
         refund_request: {type: string, description: The ledger's id of the refund that this one carries out.}
         movements: {type: integer, format: int64, description: "How often Stripe has withdrawn or returned money for the dispute. A fact that has this gives the dispute's whole state, and replaces its earlier facts."}
+        amount_unlisted: {type: integer, format: int64, description: "How much of Stripe's total of refunds no event has described. It counts as refunded until other refunds explain it, or a later fact replaces it."}
         charge_amount: {type: integer, format: int64, description: What the charge was made for.}
         charge_created: {type: string, format: date-time, description: When the processor made the charge.}
         trusted: {type: boolean, description: "False or absent. It is present if the account was not known to speak for the payment. Its facts then count only if another of them lacks this."}

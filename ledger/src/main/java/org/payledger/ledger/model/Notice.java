@@ -26,6 +26,7 @@ public sealed interface Notice {
             case Failed failed -> failed.charge;
             case Refund refund -> refund.charge;
             case Dispute dispute -> dispute.charge;
+            case Unlisted unlisted -> unlisted.charge;
         };
     }
 
@@ -35,7 +36,7 @@ public sealed interface Notice {
             case Plain plain -> plain.fact;
             case Refund refund -> refund.fact;
             case Dispute dispute -> dispute.fact;
-            case Authorized _,Processing _,Captured _,Failed _,Claim _ -> null;
+            case Authorized _,Processing _,Captured _,Failed _,Claim _,Unlisted _ -> null;
         };
     }
 
@@ -66,8 +67,13 @@ public sealed interface Notice {
 
     /** Whether it says that the processor has taken money, as a refund or a dispute implies too. */
     default boolean collects() {
-        return !(this instanceof Authorized || this instanceof Processing || this instanceof Failed || isDismissal()
+        return !(isSilent() || this instanceof Processing || this instanceof Failed || isDismissal()
                 || (this instanceof Plain plain && plain.fact.type() == Fact.Type.PAYMENT_FAILED));
+    }
+
+    /** Whether it is never listed as an exception, since it reports nothing or its sender has listed it. */
+    default boolean isSilent() {
+        return contentOf(this) instanceof Authorized || this instanceof Unlisted;
     }
 
     default boolean isDismissal() {
@@ -76,7 +82,8 @@ public sealed interface Notice {
     }
 
     default boolean isRefundOrDispute() {
-        return isDispute() || this instanceof Refund || (this instanceof Plain plain && plain.fact.type().isRefund());
+        return isDispute() || this instanceof Refund || this instanceof Unlisted
+                || (this instanceof Plain plain && plain.fact.type().isRefund());
     }
 
     default boolean isDispute() {
@@ -191,6 +198,27 @@ public sealed interface Notice {
         public String describe() {
             return fact.describe() + (charge.hasOwnFormat() ? "" : " " + charge.currency()) + " of "
                     + charge.describe();
+        }
+    }
+
+    /**
+     * The processor's total of a charge's refunds is more than those that it has described. The difference counts as refunded, less
+     * every other refund that the payment hears of, in whatever state.
+     *
+     * @param amount that difference, or 0 once there is none
+     * @param known the ids of the refunds that have been described, and of their requests
+     * @param generation only the notice with the latest counts
+     */
+    @Tag(9)
+    @Since(9)
+    record Unlisted(Charge charge, long amount, List<String> known, long generation) implements Notice {
+        public Unlisted {
+            Checks.requireAmount(amount, 0, "the unlisted refunds");
+        }
+
+        @Override
+        public String describe() {
+            return "unlisted refunds for " + amount + " " + charge.currency() + " of " + charge.describe();
         }
     }
 

@@ -191,9 +191,11 @@ public record PaymentTerms(@Nullable String processor, @Nullable String customer
     /** How far a payment's first notices could take each merchant's share below zero, in any order. */
     public List<Leg> mostBelowZero(List<Notice> notices) {
         List<Fact> facts = notices.stream().flatMap(notice -> Stream.ofNullable(Notice.factOf(notice))).toList();
+        long unlisted = notices.stream().mapToLong(notice -> notice instanceof Notice.Unlisted some ? some.amount() : 0)
+                .reduce(0, (sum, one) -> Math.min(amount(), sum + one));
         long taken = facts.stream()
                 .collect(Collectors.toMap(fact -> List.of(fact.type().isRefund(), fact.id()), Fact::amount, Math::max))
-                .values().stream().reduce(0L, (sum, one) -> Math.min(amount(), sum + one));
+                .values().stream().reduce(unlisted, (sum, one) -> Math.min(amount(), sum + one));
         Stream<Long> uncaptured = notices.stream().flatMap(notice -> Stream.ofNullable(Notice.chargeOf(notice)))
                 .filter(charge -> charge.captured() > 0).map(charge -> Math.max(0, amount() - charge.captured()));
         Map<String, Long> most = new LinkedHashMap<>();

@@ -64,6 +64,10 @@ final class FactDocuments {
                 throw new IllegalStateException("it is never recorded: " + notice);
             case Notice.Processing _ -> json.field("type", "payment.processing");
             case Notice.Captured _ -> fact(json, Fact.SUCCEEDED);
+            case Notice.Unlisted unlisted -> {
+                fact(json, Fact.SUCCEEDED);
+                json.field("amount_unlisted", unlisted.amount());
+            }
             case Notice.Failed _ -> fact(json, Fact.FAILED);
             case Notice.Refund refund -> {
                 fact(json, refund.fact());

@@ -229,6 +229,12 @@ final class Adjustments {
         return charge.holdsMoney() && total > sum(total, counted) + (lacksRelease() ? charge.rest() : 0);
     }
 
+    /** How much of a running total can be neither a refund that events have described nor a release. */
+    long leastBeyond(long total) {
+        long rest = release.isEmpty() && !charge.restWasNotRefunded() ? charge.rest() : 0;
+        return Math.max(0, total - sum(total, _ -> true) - rest);
+    }
+
     private long sum(long most, Predicate<Adjustment> counted) {
         return refunds.stream().filter(counted)
                 .collect(Collectors.toMap(Adjustment::id, Adjustment::amount, Math::max)).values().stream()

@@ -110,10 +110,11 @@ record ChargeClaim(BackgroundGateway ledger, ChargeFiles files, Function<Envelop
                 .join() == Delivery.PARKED;
     }
 
-    /** So an event that is about to name the file must read it again, and then the leads. Returns false if it came first. */
+    /** So whoever is about to name or move the file must read it again. Returns false if another node came first. */
     private static boolean tell(OpenFile opened, PaymentName holder) {
         ChargeFile file = opened.file;
-        if ((!file.payment.isEmpty() && !file.isOnHold()) || holder.equals(file.notified)) return true;
+        boolean isFinal = !file.payment.isEmpty() && !file.isOnHold() && file.isTrusted();
+        if (isFinal || holder.equals(file.notified)) return true;
         file.notified = holder;
         return opened.save();
     }

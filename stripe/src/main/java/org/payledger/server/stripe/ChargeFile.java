@@ -100,7 +100,7 @@ final class ChargeFile {
     final List<String> listed;
     /** The exceptions that no longer hold, the latest first. A withdrawal may be lost, so each event repeats it. */
     List<String> settled;
-    /** The refunds and disputes whose exceptions an operator closed before a notification named the charge. They may have been booked by hand. */
+    /** The refunds and disputes whose exceptions an operator closed before a notification named the charge. They may have been booked by hand. The charge's own id stands for its {@link #unlisted} refunds. */
     List<String> closed;
     /** The unpaid key or open hold that it took from a notification, unless a label has come since. */
     @Nullable
@@ -110,6 +110,9 @@ final class ChargeFile {
     PaymentName notified;
     /** The refunds in Stripe's latest list of them, which are older than any that the file lacks. It is stored from cluster version 9. */
     List<String> inList;
+    /** Null unless the ledger may have heard of such refunds. */
+    @Nullable
+    UnlistedRefunds unlisted;
     Moves moves;
     Labels labels;
 
@@ -134,6 +137,7 @@ final class ChargeFile {
         moves = margin.moves();
         settled = margin.settled();
         guess = margin.guess();
+        unlisted = margin.unlisted();
         inList = Objects.requireNonNullElse(margin.inList(), List.of());
         notified = margin.notified();
         closed = Objects.requireNonNullElse(margin.closed(), List.of());
@@ -148,7 +152,7 @@ final class ChargeFile {
     Stored stored() {
         var margin = new Margin(notes.stored(), List.of(), settled.stream().limit(MAX_ENTRIES).toList(), moves,
                 labels.stored(), closed.isEmpty() ? null : closed, guess, notified,
-                version9 && !inList.isEmpty() ? inList : null);
+                version9 && !inList.isEmpty() ? inList : null, unlisted);
         return new Stored(FORMAT, name, payment, vouched, fetched, state,
                 Stream.concat(margin.entry().stream(), entries.stream().limit(MAX_ENTRIES)).toList(),
                 listed.stream().limit(MAX_LISTED).toList());
@@ -349,6 +353,11 @@ final class ChargeFile {
         return name == null || (name.equals(guess) && (payment.isEmpty() || isOnHold()));
     }
 
+    /** Whether its account is known to speak for its payment. */
+    boolean isTrusted() {
+        return vouched || account.isEmpty();
+    }
+
     boolean isOnHold() {
         return payment.startsWith(Ids.HOLD);
     }
@@ -470,6 +479,7 @@ final class ChargeFile {
         if (!reports.isEmpty())
             DisputeReports.each(reports).flatMap(one -> one.notices(this::charge)).forEach(notices::add);
         if (payment.isEmpty()) moves = moves.refusing(notices);
+        if (unlisted != null) notices.add(unlisted.notice(this, plain));
         return notices;
     }
 

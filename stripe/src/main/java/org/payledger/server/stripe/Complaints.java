@@ -25,6 +25,8 @@ record Complaints(boolean ignoreUnnamed, Supplier<List<Fact>> requests, boolean 
     private static final String UNNAMED = "the charge has neither " + PaymentName.ID + " nor " + PaymentName.KEY
             + " in its metadata";
     private static final String NO_TOTAL = "the charge has succeeded, and no event has said how much was captured";
+    private static final String LACKING = "the charge has refunds of ";
+    private static final String COUNTED = "; the ledger counts them as refunded already";
     private static final String UNEXPLAINED = "the charge had refunds of ";
     private static final String TAKEN_BACK = "the ledger took for a release ";
     private static final String PAID_OUT = "the charge has failed, but Stripe has paid out ";
@@ -42,6 +44,10 @@ record Complaints(boolean ignoreUnnamed, Supplier<List<Fact>> requests, boolean 
                 || complaint.startsWith(RECORDED) || complaint.startsWith(LABEL)
                         ? Case.Kind.CONTRADICTION
                         : Case.Kind.UNMATCHED;
+    }
+
+    static boolean isOfTotal(String complaint) {
+        return complaint.startsWith(LACKING) || complaint.startsWith(UNEXPLAINED);
     }
 
     static boolean isPaidOut(String complaint) {
@@ -71,7 +77,8 @@ record Complaints(boolean ignoreUnnamed, Supplier<List<Fact>> requests, boolean 
         if (file.name == null && file.state.holdsMoney()) complaints.add(UNNAMED);
         if (file.name != null && file.state.lacksTotal()) complaints.add(NO_TOTAL);
         if (file.name != null && file.missingRefunds().showInLargestTotal()) {
-            complaints.add(lacking(file, file.state.refunded()));
+            boolean counts = file.unlisted != null && file.unlisted.amount() > 0;
+            complaints.add(lacking(file, file.state.refunded()) + (counts ? COUNTED : ""));
         } else if (file.name != null) {
             file.missingRefunds().unexplainedTotal().ifPresent(total -> complaints.add(unexplained(file, total)));
         }
@@ -98,8 +105,9 @@ record Complaints(boolean ignoreUnnamed, Supplier<List<Fact>> requests, boolean 
         List<String> complaints = new ArrayList<>(List.of(UNNAMED, NO_TOTAL));
         file.notes.turns().forEach(turn -> IntStream.rangeClosed(1, Math.max(1, turn.returns()))
                 .forEach(times -> complaints.add(returned(turn.refund(), times))));
-        file.notes.totals().forEach(total -> complaints.add(lacking(file, total.amount())));
-        if (file.state.refunded() > 0) complaints.add(lacking(file, file.state.refunded()));
+        Stream.concat(file.notes.totals().stream().map(RefundNotes.Total::amount),
+                Stream.of(file.state.refunded()).filter(total -> total > 0)).map(total -> lacking(file, total))
+                .forEach(text -> complaints.addAll(List.of(text, text + COUNTED)));
         file.notes.totals().forEach(total -> complaints.add(unexplained(file, total)));
         file.all().forEach(one -> complaints.addAll(about(one, file)));
         file.all().stream().filter(one -> one.isRefund() && one.amount() == file.state.rest())
@@ -117,7 +125,7 @@ record Complaints(boolean ignoreUnnamed, Supplier<List<Fact>> requests, boolean 
     }
 
     private static String lacking(ChargeFile file, long total) {
-        return "the charge has refunds of " + total + " " + file.state.currency()
+        return LACKING + total + " " + file.state.currency()
                 + " in all, and the events of some have not come";
     }
 

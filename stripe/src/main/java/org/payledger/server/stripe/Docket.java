@@ -44,15 +44,25 @@ record Docket(BackgroundGateway ledger, ChargeFiles files, boolean ignoreUnnamed
         noteClosed(file, file.all().stream().skip(ChargeFile.MAX_ENTRIES).filter(one -> wasClosedUnnamed(file, one)));
     }
 
+    /** The same for a total of refunds that was listed without being counted. Returns whether an operator had closed it. */
+    boolean takeTotal(ChargeFile file) {
+        boolean isClosed = file.listed.stream().filter(Complaints::isOfTotal).anyMatch(one -> wasClosed(file, one));
+        if (isClosed) file.closed = Stream.concat(Stream.of(file.id), file.closed.stream()).toList();
+        return isClosed;
+    }
+
     private static void noteClosed(ChargeFile file, Stream<Adjustment> closed) {
         file.closed = Stream.concat(file.closed.stream(), closed.map(Adjustment::id)).distinct()
                 .limit(ChargeFile.MAX_ENTRIES).toList();
     }
 
     private boolean wasClosedUnnamed(ChargeFile file, Adjustment one) {
-        String text = Complaints.waiting(one);
-        return file.listed.contains(text)
-                && ledger.call(gateway -> gateway.notices.withdraw(Case.Kind.UNMATCHED, file.id, text))
+        return wasClosed(file, Complaints.waiting(one));
+    }
+
+    private boolean wasClosed(ChargeFile file, String complaint) {
+        return file.listed.contains(complaint)
+                && ledger.call(gateway -> gateway.notices.withdraw(Case.Kind.UNMATCHED, file.id, complaint))
                         .join() instanceof Reply.Kept;
     }
 

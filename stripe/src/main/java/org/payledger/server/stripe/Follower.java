@@ -248,6 +248,7 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
                             .change(one -> one.id().equals(refund.id()) ? one.bookedAs(Nature.of(json)) : one));
         }
         recollection.recallSellers();
+        UnlistedRefunds.note(file, docket());
         return agrees;
     }
 

@@ -20,13 +20,14 @@ import org.payledger.server.stripe.ChargeFile.Entry;
  * @param guess see {@link ChargeFile#guess}
  * @param notified see {@link ChargeFile#notified}
  * @param inList see {@link ChargeFile#inList}, or null if there are none
+ * @param unlisted see {@link ChargeFile#unlisted}
  */
 record Margin(RefundNotes notes, List<String> listed, List<String> settled, Moves moves,
         @Since(6) @Nullable Labels labels, @Since(8) @Nullable List<String> closed,
         @Since(8) @Nullable PaymentName guess, @Since(9) @Nullable PaymentName notified,
-        @Since(9) @Nullable List<String> inList) {
+        @Since(9) @Nullable List<String> inList, @Since(9) @Nullable UnlistedRefunds unlisted) {
     static final Margin EMPTY = new Margin(RefundNotes.NONE, List.of(), List.of(), Moves.NONE, null, null, null, null,
-            null);
+            null, null);
 
     private static final Codec<Margin> CODEC = Codec.of(Margin.class);
 

@@ -18,6 +18,11 @@ record MissingRefunds(ChargeFile file, Adjustments known) {
         return !file.isFull() && known.lacksRefunds(file.state.refunded(), _ -> true);
     }
 
+    /** The least that they come to, by the largest running total. */
+    long leastAmount() {
+        return showInLargestTotal() ? known.leastBeyond(file.state.refunded()) : 0;
+    }
+
     /**
      * A total that only a failed or a later refund could explain, or else the latest of more events than there are refunds. Stripe does not
      * say whether its totals leave failed refunds out, so one is believed to hold them if the refund that it announced is known.

@@ -134,9 +134,20 @@ final class Naming {
     boolean addClaim(PaymentName payment) {
         if (file.lacksPayment()) return addGuess(payment);
         PaymentName label = Objects.requireNonNull(file.name);
+        add(null);
+        if (isHeldOnlyByAStrangersLabel() && !isFilesSale(payment.text())) {
+            file.moves = file.moves.withNoticesUnder(label.text());
+            moveTo(payment, payment.text());
+        }
         boolean wasLeft = file.labels.haveEditOf(file.id) && isUnpaidKey(label)
                 && file.moves.former().stream().anyMatch(key -> madeBy(key, payment.text()));
         return wasLeft ? contradict(label, payment, "") : add(payment);
+    }
+
+    /** Such a key may be the sale's only by chance, so it has confirmed nothing. */
+    private boolean isHeldOnlyByAStrangersLabel() {
+        return !file.isTrusted() && !file.payment.isEmpty() && find(file.payment).filter(this::hasThisCharge).isEmpty()
+                && (file.notified == null || !isFilesSale(resolve(file.notified, Long.MAX_VALUE)));
     }
 
     /** Lists a notification that gives the charge to another payment than its own. */

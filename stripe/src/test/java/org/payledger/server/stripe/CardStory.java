@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -88,9 +89,8 @@ final class CardStory {
     private long releasedAt;
     /** The charges of which no event has named the sale. */
     private final Set<String> unplaced = new HashSet<>();
-    /** The largest total in the events so far, which is all that the ledger can know until it looks something up. */
-    private long captured;
-    private volatile boolean wasLookedUp;
+    /** The largest total that an event or the answer to a look-up has given, which is all that the ledger can know. */
+    private final AtomicLong captured = new AtomicLong();
 
     CardStory(StripeRig rig, long seed, String key, Set<Twist> twists) {
         this.rig = rig;
@@ -272,7 +272,7 @@ final class CardStory {
         assertThat(hasRelease).as("only a release puts a request off: %s", this).isTrue();
         steps.add(new Step("retry", () -> true, () -> {
             told.add(request.get());
-            assertThat(told.getLast()).as("%s", this).isNotEqualTo("unavailable");
+            if (rig.withApi) assertThat(told.getLast()).as("%s", this).isNotEqualTo("unavailable");
             then.accept(told.getLast());
         }));
     }
@@ -299,11 +299,15 @@ final class CardStory {
                             && !object.path("captured").asBoolean();
                     if (namesSale && (sold || !isAuthorisation)) unplaced.remove(id);
                     announced.add(id);
-                    captured = Math.max(captured, object.path("amount_received").asLong(0));
-                    if (object.path("status").asString().equals("succeeded"))
-                        captured = Math.max(captured, object.path("amount_captured").asLong(0));
+                    if (!thin) noteCaptured(object);
                 });
         steps.addAll(Collections.nCopies(random.nextInt(6) == 0 ? 2 : 1, step));
+    }
+
+    private void noteCaptured(JsonNode object) {
+        captured.accumulateAndGet(object.path("amount_received").asLong(0), Math::max);
+        if (object.path("status").asString("").equals("succeeded"))
+            captured.accumulateAndGet(object.path("amount_captured").asLong(0), Math::max);
     }
 
     /** Adds a step that may come at any point. */
@@ -316,8 +320,10 @@ final class CardStory {
     List<Object> play(RandomGenerator order) {
         thin = has(Twist.THIN_EVENTS);
         rig.answers = query -> {
-            wasLookedUp = true;
-            return rig.account.answer(query);
+            if (!rig.withApi) return "404";
+            String answer = rig.account.answer(query);
+            noteCaptured(StripeApi.parse(answer.getBytes(UTF_8)));
+            return answer;
         };
         if (order.nextBoolean()) steps.add(new Step("keys expire", this::isPlaced, rig::expireKeys));
         Collections.shuffle(steps, order);
@@ -327,7 +333,7 @@ final class CardStory {
             told.add(step.name);
             step.action.run();
             if (!payOut()) continue;
-            long most = wasLookedUp ? sale.intent.getAmountReceived() : captured;
+            long most = captured.get();
             assertThat(paidOut.values().stream().mapToLong(Long::longValue).sum()).as("the payouts of %s", this)
                     .isLessThanOrEqualTo(most);
             // A request may move a refund to a seller who has been paid out, and who then owes it.
@@ -336,6 +342,7 @@ final class CardStory {
         }
         List<Long> had = sellers.stream().map(this::earned).toList();
         JsonNode shown = rig.node.get("/v1/payments/" + payment).json();
+        if (hasRelease && !rig.withApi) return endInDoubt(had);
         assertThat(had.stream().mapToLong(Long::longValue).sum())
                 .as("%s is %s with %s", this, shown, rig.exceptionKinds()).isEqualTo(sale.gross);
         assertThat(shown.required("refunds").valueStream()
@@ -345,6 +352,16 @@ final class CardStory {
         assertThat(rig.available(DECOY)).as("%s", this).isZero();
         assertThat(rig.exceptions()).as("%s", this).isEmpty();
         return List.of(shown.required("status"), had);
+    }
+
+    /** Only a look-up may tell a release from a refund. So the money is right, or else less and listed. */
+    private List<Object> endInDoubt(List<Long> had) {
+        List<JsonNode> listed = rig.exceptions();
+        assertThat(had.stream().mapToLong(Long::longValue).sum()).as("%s with %s", this, listed)
+                .isBetween(listed.isEmpty() ? sale.gross : Long.MIN_VALUE, sale.gross);
+        listed.forEach(one -> rig.background
+                .call(gateway -> gateway.closeCase(one.required("id").asString(), "seen")).join());
+        return List.of();
     }
 
     private boolean isPlaced() {

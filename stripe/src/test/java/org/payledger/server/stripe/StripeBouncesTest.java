@@ -43,7 +43,7 @@ class StripeBouncesTest extends StripeScript {
 
         var again = sale.refund(3_000);
         pushOnly("charge.refunded");
-        expect("succeeded 10000", "unmatched");
+        expect("succeeded 7000", "unmatched");
         sale.finish(again, true);
         rig.push();
         expect("succeeded 7000");

@@ -94,15 +94,13 @@ class StripeClaimsTest extends StripeScript {
     }
 
     private static Stream<String> orders(String steps) {
-        if (steps.length() == 1) return Stream.of(steps);
-        return orders(steps.substring(1)).flatMap(rest -> IntStream.rangeClosed(0, rest.length())
-                .mapToObj(at -> rest.substring(0, at) + steps.charAt(0) + rest.substring(at)))
-                .filter(order -> Stream.of("C", "V").noneMatch(end -> order.matches(".*" + end + ".*H.*")));
+        return Orders.of(steps).filter(order -> !order.matches(".*[CV].*H.*"));
     }
 
     @ParameterizedTest
     @CsvSource({"'', true, ABSRb", "acct_listed, true, ABSRb", "'', false, ABRab", "acct_seller, false, ABRab",
-            "'', true, HCBSb", "acct_listed, true, HCBSb", "'', false, HCBab", "'', true, ABSab"})
+            "'', true, HCBSb", "acct_listed, true, HCBSb", "'', false, HCBab", "'', true, ABSab",
+            "acct_seller, true, ABSRb", "acct_seller, true, HCBSb", "acct_seller, true, ABSab"})
     void itConfirmsOneOfThemAndListsTheOther(String account, boolean isLabelled, String steps) {
         rig.account.connected = account.isEmpty() ? null : account;
         orders(steps).forEach(order -> {

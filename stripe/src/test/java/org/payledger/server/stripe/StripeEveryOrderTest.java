@@ -7,13 +7,11 @@ import com.stripe.model.PaymentMethod;
 import com.stripe.model.StripeError;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -123,8 +121,9 @@ class StripeEveryOrderTest {
             return paidOut;
         }
 
-        void tell(List<Integer> order) {
-            List<String> names = order.stream().map(List.copyOf(steps.keySet())::get).toList();
+        void tell(String order) {
+            List<String> names = order.chars().map(digit -> digit - '0').mapToObj(List.copyOf(steps.keySet())::get)
+                    .toList();
             long most = AMOUNT;
             long paid = 0;
             for (String name : names) {
@@ -157,21 +156,12 @@ class StripeEveryOrderTest {
             var sample = new Story(rig, "sample");
             plot.accept(sample);
             int told = 0;
-            for (List<Integer> order : orders(sample.steps.size())) {
+            for (String order : Orders.of("0123456789".substring(0, sample.steps.size())).toList()) {
                 var story = new Story(rig, "story-" + told++);
                 plot.accept(story);
                 story.tell(order);
             }
         }
-    }
-
-    private static List<List<Integer>> orders(int steps) {
-        if (steps == 0) return List.of(List.of());
-        return orders(steps - 1).stream().flatMap(rest -> Stream.iterate(0, at -> at + 1).limit(steps).map(at -> {
-            List<Integer> order = new ArrayList<>(rest);
-            order.add(at, steps - 1);
-            return order;
-        })).toList();
     }
 
     private static void nothingIsListed(Story story) {

@@ -34,7 +34,7 @@ class StripeLookUpsTest extends StripeScript {
         embedded.setData(List.of(sale.refund(300)));
         pushOnly("charge.refunded");
         if (!withApi) {
-            expect("succeeded 10000", "unmatched");
+            expect("succeeded 9700", "unmatched");
             sale.charge.setRefunds(embedded);
             rig.account.emit("charge.refunded", sale.charge);
             rig.push();

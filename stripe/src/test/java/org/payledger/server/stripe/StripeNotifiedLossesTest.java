@@ -14,7 +14,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.server.api.TestProcessor;
-import org.payledger.testkit.KnownIssue;
 
 /** A notification in the ledger's own format confirms a payment of 5000, which Stripe has not kept for it. */
 class StripeNotifiedLossesTest {
@@ -118,7 +117,6 @@ class StripeNotifiedLossesTest {
     }
 
     @Test
-    @KnownIssue(symptom = "what a payout could take.*3000L.*5000L")
     void aTotalHoldsBackARefundThatStripesListLacks() {
         Sale sale = sale(Map.of("payledger_payment", rig.payByCard("shop", AMOUNT))).pay();
         rig.push();

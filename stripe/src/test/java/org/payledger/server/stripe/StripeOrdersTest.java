@@ -43,6 +43,14 @@ class StripeOrdersTest {
         }
     }
 
+    @Test
+    void soDoesEveryOrderThoughStripeFindsNothing(@TempDir Path dir) throws IOException {
+        try (var rig = withDecoy(new StripeRig(dir, false, false))) {
+            for (int seed = 0; seed < 40 * FACTOR; seed++)
+                tell(rig, seed, Set.of(), false);
+        }
+    }
+
     static StripeRig withDecoy(StripeRig rig) {
         rig.payByCard(CardStory.DECOY, CardStory.AMOUNT);
         // A failed payment is never overdue, and another charge could still collect it.

@@ -67,6 +67,7 @@ final class StripeRig implements AutoCloseable {
     final FakeProcessor api;
     final Stripe stripe;
     final TestNode node;
+    final boolean withApi;
     private final StripeCharges charges = new StripeCharges(loop);
     private final boolean ignoreUnnamed;
     volatile Function<QueryStringDecoder, String> answers = account::answer;
@@ -77,6 +78,7 @@ final class StripeRig implements AutoCloseable {
     }
 
     StripeRig(Path dir, boolean withApi, boolean ignoreUnnamed, RuleVersion first) throws IOException {
+        this.withApi = withApi;
         this.ignoreUnnamed = ignoreUnnamed;
         ledger.follow(first);
         api = new FakeProcessor(query -> answers.apply(query));

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Since;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Deductions;
+import org.payledger.ledger.model.Notice;
 
 /**
  * The running totals of a payment's facts. Its size does not depend on how many refunds and disputes there are.
@@ -31,17 +32,24 @@ public record PaymentState(boolean confirmed, boolean failed, Deductions deducti
      * @param dates null if no success or failure gave a time
      */
     public record Attempt(Charge charge, boolean processing, boolean collected, boolean failed, Deductions deductions,
-            @Since(7) @Nullable Dates dates) {
+            @Since(7) @Nullable Dates dates, @Since(9) @Nullable Gap gap) {
         public Attempt with(Deductions next) {
-            return new Attempt(charge, processing, collected, failed, next, dates);
+            return new Attempt(charge, processing, collected, failed, next, dates, gap);
+        }
+
+        public Attempt with(Gap next) {
+            return new Attempt(charge, processing, collected, failed, deductions, dates, next);
         }
 
         public Attempt dated(Dates more) {
             return new Attempt(charge, processing, collected, failed, deductions, dates == null
                     ? more
-                    : new Dates(Math.max(dates.success, more.success), Math.max(dates.failure, more.failure)));
+                    : new Dates(Math.max(dates.success, more.success), Math.max(dates.failure, more.failure)), gap);
         }
     }
+
+    /** @param left how much of the latest notice of a charge's unlisted refunds no refund explains */
+    public record Gap(Notice.Unlisted latest, long left) {}
 
     /** The latest times that the processor gave a charge's success and its failure, or 0. */
     public record Dates(long success, long failure) {

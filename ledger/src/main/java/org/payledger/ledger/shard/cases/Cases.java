@@ -115,7 +115,7 @@ public final class Cases {
     }
 
     public Reply unmatched(int slot, String key, Notice notice) {
-        if (Notice.contentOf(notice) instanceof Notice.Authorized) return Reply.ABSENT;
+        if (notice.isSilent()) return Reply.ABSENT;
         return flag(slot, new Command.Flag(Case.Kind.UNMATCHED, key,
                 header.follows(RuleVersion.V0_7) ? notice.describeFully() : notice.describe()));
     }

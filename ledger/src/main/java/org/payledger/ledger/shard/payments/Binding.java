@@ -17,6 +17,7 @@ import org.payledger.ledger.model.PaymentTotals;
 import org.payledger.ledger.model.Release;
 import org.payledger.ledger.model.tracking.PaymentState;
 import org.payledger.ledger.model.tracking.PaymentState.Attempt;
+import org.payledger.ledger.model.tracking.PaymentState.Gap;
 import org.payledger.ledger.shard.cases.PaymentCase;
 
 /** Which charge a payment is bound to, and so its totals and what is odd about it. All follow from its state alone. */
@@ -29,6 +30,7 @@ final class Binding {
     private final List<Attempt> attempts;
     private final long amount;
     private final boolean confirmedWhole;
+    private final PaymentTotals itemized;
     private final PaymentTotals totals;
 
     Binding(PaymentState state, PaymentTerms terms) {
@@ -40,7 +42,12 @@ final class Binding {
                 && attempts.stream().anyMatch(attempt -> attempt.collected() && isTrusted(attempt));
         confirmedWhole = state.confirmed() && !byCharges;
         bound = attempts.isEmpty() ? NO_CHARGE : choose();
-        totals = total();
+        itemized = total();
+        Gap gap = bound == NO_CHARGE ? null : attempts.get(bound).gap();
+        totals = gap == null
+                ? itemized
+                : new PaymentTotals(itemized.status(), itemized.uncaptured(),
+                        itemized.deductions().plus(Deductions.of(gap.left(), 0, 0)));
     }
 
     /** Whether what was reported of one attempt counts while another is bound. */
@@ -105,6 +112,11 @@ final class Binding {
         return totals;
     }
 
+    /** Without the refunds that only the charge's total shows. */
+    PaymentTotals itemized() {
+        return itemized;
+    }
+
     private PaymentTotals total() {
         long captured = captured();
         return new PaymentTotals(judge(), confirmedWhole || captured == 0 ? 0 : Math.max(0, amount - captured),
@@ -113,7 +125,7 @@ final class Binding {
 
     /** How far refunds and disputes go beyond what was collected. It is negative while there is room. */
     Exact excess() {
-        return totals.deductions().total().subtract(Exact.valueOf(amount - totals.uncaptured()));
+        return itemized.deductions().total().subtract(Exact.valueOf(amount - totals.uncaptured()));
     }
 
     /**
@@ -127,7 +139,7 @@ final class Binding {
         if (totals.status() == Facts.Status.SUCCEEDED && alsoFailed) matters.add(PaymentCase.FAILED_AND_SUCCEEDED);
         Exact excess = excess();
         if (excess.signum() > 0 && totals.status() != Facts.Status.FAILED) {
-            Deductions sums = totals.deductions();
+            Deductions sums = itemized.deductions();
             matters.add(new PaymentCase(Case.Kind.EXCESS, "refunds and disputes exceed the payment by " + excess + ": "
                     + sums.refunded() + " refunded, " + sums.lost() + " lost and " + sums.open() + " open, after "
                     + state.disputes() + (state.disputes() == 1 ? " dispute" : " disputes")).besides(failures()));

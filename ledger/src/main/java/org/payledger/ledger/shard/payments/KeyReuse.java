@@ -119,6 +119,7 @@ public final class KeyReuse {
                         || isStale(listed, payment.time());
             case Notice.Claim(Notice content) -> isSuspect(content, listed, payment);
             case Notice.Authorized(Charge charge) -> isSuspect(charge, 0, payment);
+            case Notice.Unlisted unlisted -> isSuspect(unlisted.charge(), 0, payment);
             case Notice.Processing(Charge charge) -> isSuspect(charge, 0, payment);
             case Notice.Captured(Charge charge, Long time) -> isSuspect(charge, time == null ? 0 : time, payment);
             case Notice.Failed(Charge charge, Long time) -> isSuspect(charge, time == null ? 0 : time, payment);

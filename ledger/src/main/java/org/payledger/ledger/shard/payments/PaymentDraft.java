@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -22,6 +23,7 @@ import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.tracking.PaymentState;
 import org.payledger.ledger.model.tracking.PaymentState.Attempt;
 import org.payledger.ledger.model.tracking.PaymentState.Dates;
+import org.payledger.ledger.model.tracking.PaymentState.Gap;
 import org.payledger.ledger.shard.cases.PaymentCase;
 import org.payledger.ledger.shard.journal.PaymentPart;
 import org.payledger.ledger.shard.journal.PaymentPart.Alias;
@@ -128,6 +130,7 @@ final class PaymentDraft {
         put(split == PaymentPart.Share.ALL ? asked : asked.naming(split));
         visible = true;
         if (version7) labels.settle(id);
+        narrowGaps();
         return refund(id);
     }
 
@@ -166,11 +169,37 @@ final class PaymentDraft {
                 joinAttempt(dispute.charge(), false, dispute.collects(), false);
                 joinDispute(dispute.fact(), dispute.reinstated(), dispute.time(), dispute.report());
             }
+            case Notice.Unlisted unlisted -> {
+                joinAttempt(unlisted.charge(), false, false, false);
+                Gap known = attempts.get(attempt).gap();
+                if (known == null || unlisted.generation() > known.latest().generation())
+                    attempts.set(attempt, attempts.get(attempt).with(new Gap(unlisted, 0)));
+            }
+        }
+        narrowGaps();
+    }
+
+    /** A refund that has two rows is taken off twice, so too little may be left, but never too much. */
+    private void narrowGaps() {
+        for (int index = 0; index < attempts.size(); index++) {
+            Gap gap = attempts.get(index).gap();
+            if (gap == null || gap.latest().amount() == 0) continue;
+            int bound = index;
+            Set<String> known = Set.copyOf(gap.latest().known());
+            long left = Stream
+                    .concat(changedRefunds(), storedRefunds().filter(one -> !changedParts.containsKey(PartId.of(one))))
+                    .filter(one -> !known.contains(one.id()) && (one.attempts().isEmpty()
+                            || one.attempts().stream().anyMatch(tried -> Binding.counts(attempts, tried, bound))))
+                    .mapToLong(one -> Math.max(one.asked(), one.noticed()))
+                    .reduce(gap.latest().amount(), (rest, amount) -> Math.max(0, rest - amount));
+            attempts.set(index, attempts.get(index).with(new Gap(gap.latest(), left)));
         }
     }
 
     /** A joined notice as the journal records it. A whole report gives how its dispute now stands, so no reader must order them. */
     Notice recorded(Notice notice) {
+        if (notice instanceof Notice.Unlisted unlisted)
+            return new Notice.Unlisted(unlisted.charge(), unlisted.amount(), List.of(), 0);
         if (!(notice instanceof Notice.Dispute report && report.movements() != null
                 && part(false, report.fact().id()) instanceof Dispute now && now.latest() != null && now.exists())) {
             return notice;
@@ -235,12 +264,12 @@ final class PaymentDraft {
             Deductions shared = attempts.stream()
                     .filter(other -> other.charge().id().isEmpty() && other.charge().account().equals(charge.account()))
                     .map(Attempt::deductions).findAny().orElse(deductions);
-            attempts.add(new Attempt(charge, false, false, false, shared, null));
+            attempts.add(new Attempt(charge, false, false, false, shared, null, null));
         }
         Attempt known = attempts.get(attempt);
         boolean confirms = collected && !(needsTotal && charge.lacksTotal());
         Attempt next = new Attempt(known.charge().join(charge), known.processing() || processing,
-                known.collected() || confirms, known.failed() || ended, known.deductions(), known.dates());
+                known.collected() || confirms, known.failed() || ended, known.deductions(), known.dates(), known.gap());
         visible |= next.collected() != known.collected() || next.failed() != known.failed()
                 || next.processing() != known.processing() || next.charge().captured() != known.charge().captured();
         visible |= version5 && next.charge().trusted() != known.charge().trusted();

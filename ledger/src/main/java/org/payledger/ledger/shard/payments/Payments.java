@@ -297,11 +297,11 @@ public final class Payments {
                 || (after.excess().signum() > 0 && after.excess().compareTo(before.excess()) > 0)) {
             return Reply.Refused.of(Refusal.Reason.REFUND_EXCEEDS_PAYMENT);
         }
-        boolean moves = !after.totals().deductions().refunded().equals(before.totals().deductions().refunded());
+        boolean moves = !after.itemized().deductions().refunded().equals(before.itemized().deductions().refunded());
         if (ofOneAmongMany) {
             // A notice that came first has been taken from all the splits already.
             Exact needed = moves && !paid
-                    ? Exact.valueOf(terms.undone(before.totals())[split] + operation.amount())
+                    ? Exact.valueOf(terms.undone(before.itemized())[split] + operation.amount())
                     : after.totals().deductions().naming(split);
             if (needed.compareTo(Exact.valueOf(terms.splits().get(split).amount())) > 0) {
                 return Reply.Refused.of(Refusal.Reason.REFUND_EXCEEDS_PAYMENT);
