@@ -8,8 +8,13 @@
 
 **Fix.** From cluster version 9 a charge has [one holder](../one-holder-of-a-charge.md), and any other name only a claim.
 
-That also ended two more. After a forced quorum, the mending took a copy under a third name for a reason to restore no move. And another tester found that a mislabelled charge's disputes missed the notified
-payment after 30 days, because the file never learned that payment's id.
+That also ended these, which the copies had caused. Another tester (a model) found all but the first.
+
+- After a forced quorum, the mending restored no move of a charge that had a third name.
+- A mislabelled charge's disputes missed the notified payment after 30 days, because the file never learned that payment's id.
+- A notification by a former key freed money that had been refunded.
+- A refund gave a relabelled charge back to its former key's hold.
+- A refund stayed on the label's hold if that ended only later, and the notified payment was paid out in full.
 
 **Test.** `StripeClaimsTest`, `StripeLeadsTest.soIsOneWhosePaymentsBothComeAfterTheChargesLastEvent`, `aMislabelledChargeStaysWithTheNotifiedPaymentAfterItsKeyHasExpired`, and
 `soItIsThoughANotificationHasGivenTheChargeAThirdName`.

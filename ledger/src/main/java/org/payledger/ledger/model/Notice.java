@@ -206,7 +206,7 @@ public sealed interface Notice {
      * every other refund that the payment hears of, in whatever state.
      *
      * @param amount that difference, or 0 once there is none
-     * @param known the ids of the refunds that have been described, and of their requests
+     * @param known the ids of the refunds that have been described
      * @param generation only the notice with the latest counts
      */
     @Tag(9)

@@ -59,7 +59,7 @@ record ChargeClaim(BackgroundGateway ledger, ChargeFiles files, Function<Envelop
         }
         PaymentName claimant = sale != null && Naming.isPayment(sale) ? naming.idOf(sale) : name;
         Standing standing = named.stream().map(file -> byFile(file, claimant, sale)).max(Comparator.naturalOrder())
-                .orElseGet(() -> byLeads(leads, naming, claimant, sale));
+                .orElseGet(() -> byLeads(leads, opened.getFirst().file, claimant, sale));
         // A charge may have confirmed two payments before cluster version 9, and each must hear of its refunds.
         if (standing != Standing.GRANTED)
             return sale != null && naming.hasThisCharge(sale) ? Standing.GRANTED : standing;
@@ -85,11 +85,9 @@ record ChargeClaim(BackgroundGateway ledger, ChargeFiles files, Function<Envelop
                 : sale != null && naming.isFilesSale(naming.idOf(sale).text()));
     }
 
-    private Standing byLeads(Leads leads, Naming naming, PaymentName claimant, @Nullable Tracked sale) {
-        PaymentName holder = leads.hasExpired()
-                ? new KnownCharges(ledger).paymentsToldOf(charge).filter(naming::hasThisCharge).findFirst()
-                        .map(naming::idOf).orElse(null)
-                : leads.name().orElse(null);
+    private Standing byLeads(Leads leads, ChargeFile file, PaymentName claimant, @Nullable Tracked sale) {
+        var naming = new Naming(ledger, file);
+        PaymentName holder = new KnownCharges(ledger).holder(leads, file).orElse(null);
         if (holder == null || holder.equals(claimant)) return Standing.GRANTED;
         if (naming.isUnpaidKey(holder)) {
             if (sale == null || claimant.isProvisional()) return Standing.UNDECIDED;

@@ -115,7 +115,8 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
         }
         for (int attempt = 0; attempt < Docket.ATTEMPTS; attempt++) {
             Leads leads = files.leads(ledger, file.id);
-            if (file.account.isEmpty() || leads.addAccount(file.account)) return leads.name();
+            if (file.account.isEmpty() || leads.addAccount(file.account))
+                return new KnownCharges(ledger).holder(leads, file);
         }
         throw Docket.contended();
     }

@@ -52,6 +52,14 @@ record KnownCharges(BackgroundGateway ledger) {
                 sales.stream().filter(PaymentName::isProvisional).findFirst().or(() -> unpaid));
     }
 
+    /** The name that has a charge while no file has one. If that was a key which has expired, it searches for the payment. */
+    Optional<PaymentName> holder(Leads leads, ChargeFile file) {
+        var naming = new Naming(ledger, file);
+        return leads.hasExpired()
+                ? paymentsToldOf(file.id).filter(naming::hasThisCharge).findFirst().map(naming::idOf)
+                : leads.name();
+    }
+
     /** Whether a sale is Stripe's, and in the charge's currency if that is known. */
     static boolean fits(ChargeFile file, Tracked sale) {
         return isStripes(sale) && (file.currency().isEmpty() || file.currency().equals(currencyOf(sale)));

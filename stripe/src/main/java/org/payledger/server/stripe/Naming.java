@@ -600,9 +600,8 @@ final class Naming {
         var known = new KnownCharges(ledger);
         return known.paymentsToldOf(file.id).filter(payment -> {
             Charge bound = payment.view().charge();
-            return (bound != null && hasThisCharge(payment))
-                    ? !bound.hasOwnFormat()
-                    : SaleIds.of(ids, payment.recorded()).hasKey(key.text());
+            return (bound != null && hasThisCharge(payment) && !bound.hasOwnFormat())
+                    || SaleIds.of(ids, payment.recorded()).hasKey(key.text());
         }).findFirst().map(payment -> ids.format(payment.recorded()))
                 .or(() -> known.holdsToldOf(file.id).map(hold -> SaleIds.of(ids, hold))
                         .filter(hold -> hold.hasKey(key.text())).map(SaleIds::id).findFirst())

@@ -1,7 +1,5 @@
 package org.payledger.server.stripe;
 
-import static java.util.function.Predicate.not;
-
 import java.util.List;
 import java.util.stream.Stream;
 import org.payledger.ledger.model.Charge;
@@ -10,7 +8,7 @@ import org.payledger.ledger.model.Notice;
 /**
  * What the ledger is told of the refunds that only a charge's total shows, from cluster version 9.
  *
- * @param described how many ids the file had of refunds and their requests
+ * @param described how many refunds the file had
  * @param generation a ledger time that grows with each change
  */
 record UnlistedRefunds(long amount, int described, long generation) {
@@ -31,10 +29,7 @@ record UnlistedRefunds(long amount, int described, long generation) {
 
     private static List<String> known(ChargeFile file, long amount) {
         if (amount == 0) return List.of();
-        return Stream
-                .concat(file.all().stream().filter(Adjustment::isRefund)
-                        .flatMap(one -> Stream.of(one.id(), one.request())),
-                        file.notes.takenBack().stream().map(id -> id + Stripe.AGAIN))
-                .filter(not(String::isEmpty)).distinct().sorted().toList();
+        return Stream.concat(file.all().stream().filter(Adjustment::isRefund).map(Adjustment::id),
+                file.notes.takenBack().stream().map(id -> id + Stripe.AGAIN)).distinct().sorted().toList();
     }
 }

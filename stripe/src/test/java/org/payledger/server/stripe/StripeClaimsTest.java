@@ -171,13 +171,25 @@ class StripeClaimsTest extends StripeScript {
         assertThat(story.available()).containsExactly(0L, 4_500L);
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, aA, Bb", "true, aSA, Bb", "true, SaA, Bb", "true, aA, SBb", "true, aHSC, Bb"})
+    void aChargeStaysWithItsPaymentAfterThatKeyHasExpired(boolean isLabelled, String before, String after) {
+        var story = new Story(isLabelled);
+        story.run(before + "j");
+        rig.expireKeys();
+        story.run("R" + after);
+        assertThat(story.available()).containsExactly(4_500L, 0L);
+        assertThat(rig.exceptionKinds()).containsExactly("contradiction");
+    }
+
     @Test
-    void aChargeStaysWithItsPaymentAfterThatKeyHasExpired() {
+    void soItDoesIfItsFirstEventComesOnlyThen() {
         var story = new Story(false);
         story.run("aA");
         rig.expireKeys();
-        story.run("Bb");
-        assertThat(story.available()).containsExactly(5_000L, 0L);
+        story.sale.relabel(Map.of("payledger_payment", rig.payByCard(story.b, 5_000)));
+        rig.push();
+        assertThat(story.available()).containsExactly(4_500L, 0L);
     }
 
     @Test

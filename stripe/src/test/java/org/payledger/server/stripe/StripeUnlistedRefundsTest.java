@@ -66,6 +66,20 @@ class StripeUnlistedRefundsTest extends StripeScript {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"", "own"})
+    void aRequestForAnotherRefundExplainsNothing(String label) {
+        Sale sale = sale().pay();
+        rig.push();
+        rig.node.keyed("/v1/refunds", "refund",
+                "{'payment':'" + id + (label.isEmpty() ? "" : "','refund':'" + label) + "','amount':500}");
+        sale.refund(500, "succeeded", label.isEmpty() ? Map.of() : Map.of("payledger_refund", label));
+        rig.push();
+        sale.refund(2_000);
+        pushOnly("charge.refunded");
+        expect("succeeded 7500", "unmatched");
+    }
+
     @Test
     void itsOwnEventSettlesItsExceptionThoughTheTotalIsRepeated() {
         Sale sale = sale().pay();

@@ -43,7 +43,7 @@ final class Binding {
         confirmedWhole = state.confirmed() && !byCharges;
         bound = attempts.isEmpty() ? NO_CHARGE : choose();
         itemized = total();
-        Gap gap = bound == NO_CHARGE ? null : attempts.get(bound).gap();
+        Gap gap = gap();
         totals = gap == null
                 ? itemized
                 : new PaymentTotals(itemized.status(), itemized.uncaptured(),
@@ -65,6 +65,11 @@ final class Binding {
     @Nullable
     Charge charge() {
         return bound == NO_CHARGE ? null : attempts.get(bound).charge();
+    }
+
+    @Nullable
+    Gap gap() {
+        return bound == NO_CHARGE ? null : attempts.get(bound).gap();
     }
 
     /** That of the bound charge. */

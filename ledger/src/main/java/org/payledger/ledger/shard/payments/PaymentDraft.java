@@ -20,6 +20,8 @@ import org.payledger.ledger.model.Deductions;
 import org.payledger.ledger.model.DisputeReport;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Notice;
+import org.payledger.ledger.model.PaymentTerms;
+import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.tracking.PaymentState;
 import org.payledger.ledger.model.tracking.PaymentState.Attempt;
 import org.payledger.ledger.model.tracking.PaymentState.Dates;
@@ -56,6 +58,7 @@ final class PaymentDraft {
     long visited;
 
     private final PaymentRows rows;
+    private final Recorded recorded;
     private final long payment;
     private final boolean version5;
     private final boolean version7;
@@ -77,15 +80,16 @@ final class PaymentDraft {
     private int failedRefunds;
 
     /** @param isOld whether the payment may have had facts before cluster version 5 */
-    PaymentDraft(PaymentRows rows, long payment, PaymentState state, RuleVersion version, Cause.Payment made,
-            BooleanSupplier isOld) {
+    PaymentDraft(PaymentRows rows, Recorded recorded, PaymentState state, RuleVersion version, BooleanSupplier isOld) {
+        var made = (Cause.Payment) recorded.cause();
+        this.recorded = recorded;
         this.isOld = isOld;
         hasSplits = made.feesEntry() > Cause.Payment.MERCHANT + 1;
         version5 = version.atLeast(RuleVersion.V0_5);
         version7 = version.atLeast(RuleVersion.V0_7);
         needsTotal = version7 && made.processor() != null;
         this.rows = rows;
-        this.payment = payment;
+        payment = recorded.position();
         confirmed = state.confirmed();
         failed = state.failed();
         deductions = state.deductions();
@@ -130,7 +134,7 @@ final class PaymentDraft {
         put(split == PaymentPart.Share.ALL ? asked : asked.naming(split));
         visible = true;
         if (version7) labels.settle(id);
-        narrowGaps();
+        narrowGap();
         return refund(id);
     }
 
@@ -176,24 +180,32 @@ final class PaymentDraft {
                     attempts.set(attempt, attempts.get(attempt).with(new Gap(unlisted, 0)));
             }
         }
-        narrowGaps();
+        narrowGap();
     }
 
-    /** A refund that has two rows is taken off twice, so too little may be left, but never too much. */
-    private void narrowGaps() {
-        for (int index = 0; index < attempts.size(); index++) {
-            Gap gap = attempts.get(index).gap();
-            if (gap == null || gap.latest().amount() == 0) continue;
-            int bound = index;
-            Set<String> known = Set.copyOf(gap.latest().known());
-            long left = Stream
-                    .concat(changedRefunds(), storedRefunds().filter(one -> !changedParts.containsKey(PartId.of(one))))
-                    .filter(one -> !known.contains(one.id()) && (one.attempts().isEmpty()
-                            || one.attempts().stream().anyMatch(tried -> Binding.counts(attempts, tried, bound))))
-                    .mapToLong(one -> Math.max(one.asked(), one.noticed()))
-                    .reduce(gap.latest().amount(), (rest, amount) -> Math.max(0, rest - amount));
-            attempts.set(index, attempts.get(index).with(new Gap(gap.latest(), left)));
+    /** Takes the refunds that a caller would see off the unlisted ones of the bound charge. */
+    private void narrowGap() {
+        if (!hasGap()) return;
+        var binding = new Binding(state(), PaymentTerms.of(recorded));
+        Gap gap = binding.gap();
+        if (gap == null) return;
+        Set<String> known = Set.copyOf(gap.latest().known());
+        List<PaymentPart> all = Stream.concat(changedParts.values().stream(),
+                stored().stream().filter(part -> !changedParts.containsKey(PartId.of(part)))).toList();
+        long left = PaymentViews.of(binding, all, RuleVersion.V0_9).lines().stream()
+                .filter(line -> line.fact().type().isRefund() && line.ended() == null
+                        && !known.contains(line.idAtProcessor()))
+                .mapToLong(line -> line.fact().amount())
+                .reduce(gap.latest().amount(), (rest, amount) -> Math.max(0, rest - amount));
+        attempts.set(binding.bound, attempts.get(binding.bound).with(new Gap(gap.latest(), left)));
+    }
+
+    private boolean hasGap() {
+        for (int i = 0; i < attempts.size(); i++) {
+            Gap gap = attempts.get(i).gap();
+            if (gap != null && gap.latest().amount() > 0) return true;
         }
+        return false;
     }
 
     /** A joined notice as the journal records it. A whole report gives how its dispute now stands, so no reader must order them. */

@@ -526,9 +526,7 @@ public final class Payments {
     }
 
     private PaymentDraft draft(Recorded payment, PaymentState state) {
-        return new PaymentDraft(rows, payment.position(), state, header.ruleVersion,
-                (Cause.Payment) payment.cause(),
-                () -> oldRequests.isOld(payment));
+        return new PaymentDraft(rows, payment, state, header.ruleVersion, () -> oldRequests.isOld(payment));
     }
 
     /** A payment that an earlier release gave refunds or disputes is rewritten here, once, with the same money. */
