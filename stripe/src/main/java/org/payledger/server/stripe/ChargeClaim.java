@@ -57,7 +57,7 @@ record ChargeClaim(BackgroundGateway ledger, ChargeFiles files, Function<Envelop
                 .allMatch(one -> one.file.lacksPayment() && !KnownCharges.fits(one.file, sale))) {
             return Standing.GRANTED;
         }
-        PaymentName claimant = sale != null && Naming.isPayment(sale) ? naming.idOf(sale) : name;
+        PaymentName claimant = sale != null && Sales.isPayment(sale) ? sales().idOf(sale) : name;
         Standing standing = named.stream().map(file -> byFile(file, claimant, sale)).max(Comparator.naturalOrder())
                 .orElseGet(() -> byLeads(leads, opened.getFirst().file, claimant, sale));
         // A charge may have confirmed two payments before cluster version 9, and each must hear of its refunds.
@@ -79,22 +79,21 @@ record ChargeClaim(BackgroundGateway ledger, ChargeFiles files, Function<Envelop
 
     /** A key's payment is the holder only once the file has its id, since the charge may be leaving that key until then. */
     private boolean isHolder(ChargeFile file, PaymentName claimant, @Nullable Tracked sale) {
-        var naming = new Naming(ledger, file);
         return file.moves.target() == null && (file.payment.isEmpty()
                 ? claimant.equals(file.name)
-                : sale != null && naming.isFilesSale(naming.idOf(sale).text()));
+                : sale != null && new Naming(ledger, file).isFilesSale(sales().idOf(sale).text()));
     }
 
     private Standing byLeads(Leads leads, ChargeFile file, PaymentName claimant, @Nullable Tracked sale) {
         var naming = new Naming(ledger, file);
         PaymentName holder = new KnownCharges(ledger).holder(leads, file).orElse(null);
         if (holder == null || holder.equals(claimant)) return Standing.GRANTED;
-        if (naming.isUnpaidKey(holder)) {
+        if (sales().isUnpaidKey(holder)) {
             if (sale == null || claimant.isProvisional()) return Standing.UNDECIDED;
             if (departs(holder, sale)) return Standing.GRANTED;
         }
-        Optional<PaymentName> rival = naming.openSale(holder).filter(KnownCharges::isStripes).map(naming::idOf);
-        if (rival.isEmpty() || (sale != null && rival.get().equals(naming.idOf(sale)))) return Standing.GRANTED;
+        Optional<PaymentName> rival = naming.openSale(holder).filter(KnownCharges::isStripes).map(sales()::idOf);
+        if (rival.isEmpty() || (sale != null && rival.get().equals(sales().idOf(sale)))) return Standing.GRANTED;
         if (claimant.isProvisional()) return Standing.UNDECIDED;
         naming.contradict(rival.get(), claimant, "");
         return rival.get().isProvisional() ? Standing.UNDECIDED : Standing.REFUSED;
@@ -146,5 +145,9 @@ record ChargeClaim(BackgroundGateway ledger, ChargeFiles files, Function<Envelop
         // What Stripe is asked for is at least as new as the file's events.
         Envelope event = Envelope.ofNotification(file.account, file.latestTime());
         followers.apply(event).follow(Sighting.ofFetched(charge, List.of(), event), claimant);
+    }
+
+    private Sales sales() {
+        return new Sales(ledger);
     }
 }

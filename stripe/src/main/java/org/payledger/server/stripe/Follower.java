@@ -57,7 +57,7 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
             if (file.name != null && file.lacksPayment()) docket().takeWaiting(file);
             compareHoldWithNotifiedKey(file);
             if (sighting.name() != null) file.guess = null;
-            if (sighting.endsIntentThatLeft(file, new Naming(ledger, file)::meansNone))
+            if (sighting.endsIntentThatLeft(file, new Sales(ledger)::meansNone))
                 return follow(sighting.withoutCharge());
             agrees &= new Naming(ledger, file).heedCancellation(sighting, event);
             file.vouched |= connected.isListed(file.account) || !file.account.equals(event.account());

@@ -45,9 +45,9 @@ record KnownCharges(BackgroundGateway ledger) {
         var naming = new Naming(ledger, file);
         Optional<PaymentName> lead = files.leadOf(ledger, file.id);
         // Asked first, so that a key which pays meanwhile is not missed by both.
-        Optional<PaymentName> unpaid = lead.filter(naming::isUnpaidKey);
+        Optional<PaymentName> unpaid = lead.filter(sales()::isUnpaidKey);
         List<PaymentName> sales = Stream.concat(lead.flatMap(naming::openSale).stream(), paymentsToldOf(file.id))
-                .filter(sale -> fits(file, sale)).map(naming::idOf).distinct().limit(3).toList();
+                .filter(sale -> fits(file, sale)).map(sales()::idOf).distinct().limit(3).toList();
         return new Candidates(lead, sales.stream().filter(sale -> !sale.isProvisional()).toList(),
                 sales.stream().filter(PaymentName::isProvisional).findFirst().or(() -> unpaid));
     }
@@ -56,7 +56,7 @@ record KnownCharges(BackgroundGateway ledger) {
     Optional<PaymentName> holder(Leads leads, ChargeFile file) {
         var naming = new Naming(ledger, file);
         return leads.hasExpired()
-                ? paymentsToldOf(file.id).filter(naming::hasThisCharge).findFirst().map(naming::idOf)
+                ? paymentsToldOf(file.id).filter(naming::hasThisCharge).findFirst().map(sales()::idOf)
                 : leads.name();
     }
 
@@ -86,5 +86,9 @@ record KnownCharges(BackgroundGateway ledger) {
     private Page<Tracked> page(String charge, Optional<String> cursor) {
         return ledger.call(gateway -> gateway.searches().paymentsToldOf(charge, cursor.orElse(null), PAGE_ROWS)).join()
                 .page();
+    }
+
+    private Sales sales() {
+        return new Sales(ledger);
     }
 }

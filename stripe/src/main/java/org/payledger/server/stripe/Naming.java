@@ -13,16 +13,12 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.notices.Delivery;
 import org.payledger.ledger.model.Case;
-import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Charge;
-import org.payledger.ledger.model.Facts;
 import org.payledger.ledger.model.Ids;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.SaleIds;
-import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.model.tracking.PaymentView;
-import org.payledger.ledger.model.tracking.Sequel;
 import org.payledger.ledger.model.tracking.Tracked;
 import org.payledger.server.api.Notification;
 import org.payledger.server.routing.BackgroundGateway;
@@ -37,6 +33,7 @@ final class Naming {
 
     private final BackgroundGateway ledger;
     private final Ids ids;
+    private final Sales sales;
     private final ChargeFile file;
     /** A notice that earlier events may have sent under the file's name. */
     private @Nullable Notice told;
@@ -55,6 +52,7 @@ final class Naming {
         this.ledger = ledger;
         this.file = file;
         ids = ledger.gateway().ids();
+        sales = new Sales(ledger);
         told = file.told().orElse(null);
         wasNamed = file.name != null;
     }
@@ -93,7 +91,7 @@ final class Naming {
 
     private Optional<PaymentName> inherit() {
         Optional<PaymentName> notified = holder.get()
-                .filter(name -> isUnpaidKey(name) || openSale(name).filter(KnownCharges::isStripes).isPresent());
+                .filter(name -> sales.isUnpaidKey(name) || openSale(name).filter(KnownCharges::isStripes).isPresent());
         isInherited = notified.isPresent();
         file.notified = notified.orElse(null);
         return notified;
@@ -102,7 +100,8 @@ final class Naming {
     /** Whether a key's sale remembers a move that the file has lost. The file then goes on as if that key had no sale. */
     private boolean hasDeparted(PaymentName key, String sale) {
         return file.mayHaveGoneBack && file.version9 && key.byKey() && !sale.isEmpty() && !file.id.isEmpty()
-                && find(sale).filter(this::hasThisCharge).isEmpty() && deliver(key, file.probe()) == Delivery.PARKED;
+                && sales.find(sale).filter(this::hasThisCharge).isEmpty()
+                && deliver(key, file.probe()) == Delivery.PARKED;
     }
 
     /**
@@ -111,11 +110,12 @@ final class Naming {
      */
     boolean addGuess(PaymentName name) {
         PaymentName first = file.name;
-        if (first != null && name.isProvisional() && !isRefusedKey(first) && !isEndedHold(file.payment)) return true;
+        if (first != null && name.isProvisional() && !sales.isRefusedKey(first) && !sales.isEndedHold(file.payment))
+            return true;
         // No payment will take what waits under the first name. Before version 9, an open hold did not keep its charge either.
         if (first != null && (file.isOnHold()
-                ? !isFilesSale(name.text()) && (!file.version9 || isEndedHold(file.payment))
-                : isRefusedKey(first))) {
+                ? !isFilesSale(name.text()) && (!file.version9 || sales.isEndedHold(file.payment))
+                : sales.isRefusedKey(first))) {
             moveTo(name, name.byKey() ? "" : name.text());
         }
         if (first == null) file.name = name;
@@ -139,14 +139,15 @@ final class Naming {
             file.moves = file.moves.withNoticesUnder(label.text());
             moveTo(payment, payment.text());
         }
-        boolean wasLeft = file.labels.haveEditOf(file.id) && isUnpaidKey(label)
-                && file.moves.former().stream().anyMatch(key -> madeBy(key, payment.text()));
+        boolean wasLeft = file.labels.haveEditOf(file.id) && sales.isUnpaidKey(label)
+                && file.moves.former().stream().anyMatch(key -> sales.madeBy(key, payment.text()));
         return wasLeft ? contradict(label, payment, "") : add(payment);
     }
 
     /** Such a key may be the sale's only by chance, so it has confirmed nothing. */
     private boolean isHeldOnlyByAStrangersLabel() {
-        return !file.isTrusted() && !file.payment.isEmpty() && find(file.payment).filter(this::hasThisCharge).isEmpty()
+        return !file.isTrusted() && !file.payment.isEmpty()
+                && sales.find(file.payment).filter(this::hasThisCharge).isEmpty()
                 && (file.notified == null || !isFilesSale(resolve(file.notified, Long.MAX_VALUE)));
     }
 
@@ -167,8 +168,9 @@ final class Naming {
 
     /** Ask it before {@link #allows}, which then sees a capture that is made meanwhile. */
     private boolean mayCaptureHold(PaymentName key) {
-        return file.isOnHold() && isUnpaidKey(key)
-                && sale(file.payment).filter(found -> isCardHold(found) && !hasEnded(found)).isPresent();
+        return file.isOnHold() && sales.isUnpaidKey(key)
+                && sales.sale(file.payment).filter(found -> Sales.isCardHold(found) && !Sales.hasEnded(found))
+                        .isPresent();
     }
 
     /**
@@ -206,7 +208,7 @@ final class Naming {
         boolean agrees = add(sighting.nameFor(file, event));
         // The edit may have overtaken every event with the key that it replaces.
         if (isCharges && file.name != null && !namesNothing(sighting.name())) {
-            PaymentName.editedBy(event).filter(former -> !former.equals(file.name) && isUnpaidKey(former))
+            PaymentName.editedBy(event).filter(former -> !former.equals(file.name) && sales.isUnpaidKey(former))
                     .forEach(former -> file.moves = file.moves.leaving(former));
         }
         return agrees;
@@ -220,7 +222,7 @@ final class Naming {
     }
 
     private boolean namesNothing(@Nullable PaymentName label) {
-        return label == null || (!label.byKey() && meansNone(label));
+        return label == null || (!label.byKey() && sales.meansNone(label));
     }
 
     /**
@@ -230,16 +232,16 @@ final class Naming {
     boolean addOwnLabel(@Nullable PaymentName label) {
         if (label == null) return true;
         boolean isCharges = !file.version6 || file.id.isEmpty()
-                || (file.name == null && find(resolve(label, 0)).filter(this::hasThisCharge).isPresent());
+                || (file.name == null && sales.find(resolve(label, 0)).filter(this::hasThisCharge).isPresent());
         return !isCharges || add(label);
     }
 
     /** Whether the label of a refund or a dispute names the charge's payment, or is a mistake that names none. */
     boolean allows(PaymentName label) {
         PaymentName own = file.name;
-        if (own == null || label.equals(own) || madeBy(label, file.payment)) return true;
+        if (own == null || label.equals(own) || sales.madeBy(label, file.payment)) return true;
         String payment = resolve(label, Long.MAX_VALUE);
-        if (file.payment.isEmpty()) return madeBy(own, payment) || meansNone(label);
+        if (file.payment.isEmpty()) return sales.madeBy(own, payment) || sales.meansNone(label);
         return isFilesSale(payment) || isCorrected(label, payment);
     }
 
@@ -289,9 +291,9 @@ final class Naming {
      */
     private boolean takesBack(PaymentName key, PaymentName target) {
         PaymentName addressee = file.payment.isEmpty() ? target : new PaymentName(file.payment, false);
-        return !isRefusedKey(key) && depart(key) == Delivery.APPLIED
-                && sale(resolve(key, Long.MAX_VALUE)).filter(Naming::hasFailed).isEmpty()
-                && (meansNone(addressee) || depart(addressee) != Delivery.APPLIED);
+        return !sales.isRefusedKey(key) && depart(key) == Delivery.APPLIED
+                && sales.sale(resolve(key, Long.MAX_VALUE)).filter(Sales::hasFailed).isEmpty()
+                && (sales.meansNone(addressee) || depart(addressee) != Delivery.APPLIED);
     }
 
     /**
@@ -318,7 +320,7 @@ final class Naming {
     private void leaveKey(BooleanSupplier isCurrent) {
         var left = new PaymentName(file.moves.leftKey(), true);
         PaymentName name = Objects.requireNonNull(file.name);
-        boolean fails = !left.equals(name) && !madeBy(left, file.payment) && !isRefusedKey(left)
+        boolean fails = !left.equals(name) && !sales.madeBy(left, file.payment) && !sales.isRefusedKey(left)
                 && mustFail(left, isCurrent);
         if (fails) deliver(left, file.failureUnderLeftKey(hasVersion7() ? file.moves.finalDeparture(now()) : null));
         // The two may be the keys of a hold and its capture. If they are not, the notification's claim is refused.
@@ -329,7 +331,7 @@ final class Naming {
         if (file.moves.generation() != null) return depart(left) == Delivery.APPLIED && isCurrent.getAsBoolean();
         // A repeat must not fail a sale that was spared the charge.
         return file.moves.failedBy().isEmpty()
-                || sale(resolve(left, Long.MAX_VALUE)).filter(found -> !hasThisCharge(found)).isEmpty();
+                || sales.sale(resolve(left, Long.MAX_VALUE)).filter(found -> !hasThisCharge(found)).isEmpty();
     }
 
     /** It is applied, and changes nothing, if the name's payment has the charge already. */
@@ -350,7 +352,7 @@ final class Naming {
         if (first == null || !file.moves.byCancellation() || sighting.state().stage() != ChargeState.Stage.PROCESSING) {
             return true;
         }
-        boolean stays = name.equals(first) || file.isMistyped() || madeBy(name, file.payment)
+        boolean stays = name.equals(first) || file.isMistyped() || sales.madeBy(name, file.payment)
                 || PaymentName.editedBy(event).anyMatch(first::equals)
                 || (!file.payment.isEmpty() && isFilesSale(resolve(name, Long.MAX_VALUE)));
         boolean agrees = stays || !file.hasSentAny()
@@ -384,65 +386,30 @@ final class Naming {
         return name != null && file.payment.isEmpty() ? resolve(name, Long.MAX_VALUE) : file.payment;
     }
 
-    /** The payment that an id names, or the one that has taken its place since a restore. */
-    Optional<Tracked> find(String payment) {
-        return sale(payment).filter(Naming::isPayment);
-    }
-
-    /** As {@link #find}, or else a card's hold that has no capture. */
-    private Optional<Tracked> sale(String text) {
-        TransactionId id = ids.parseNotified(text);
-        if (id == null) return Optional.empty();
-        return ledger.call(gateway -> gateway.find(id)).join().flatMap(this::saleOf);
-    }
-
     /** The payment that a notification's name means now, or a card's hold that may yet be captured. */
     Optional<Tracked> openSale(PaymentName name) {
-        return sale(resolve(name, Long.MAX_VALUE)).filter(found -> !hasEnded(found));
-    }
-
-    PaymentName idOf(Tracked sale) {
-        return new PaymentName(ids.format(sale.recorded()), false);
-    }
-
-    /** Whether a name is a key under which notices would wait. */
-    boolean isUnpaidKey(PaymentName name) {
-        return name.byKey() && ledger.call(gateway -> gateway.findByKey(name.text())).join().isEmpty()
-                && !ledger.call(gateway -> gateway.hasEndedUse(name.text())).join();
-    }
-
-    /** A card's hold stands for its capture. */
-    private Optional<Tracked> saleOf(Tracked found) {
-        if (isCardHold(found) && found.sequel() instanceof Sequel.Captured(TransactionId capture)) {
-            return ledger.call(gateway -> gateway.find(capture)).join();
-        }
-        return Optional.of(found).filter(one -> isPayment(one) || isCardHold(one));
+        return sales.sale(resolve(name, Long.MAX_VALUE)).filter(found -> !Sales.hasEnded(found));
     }
 
     /** The file's payment as it is now. */
     PaymentView view() {
-        return find(file.payment).map(Tracked::view).orElse(PaymentView.NONE);
-    }
-
-    /** Whether a name is an id that the ledger never issued, or a key that it has refused. */
-    boolean meansNone(PaymentName name) {
-        return name.byKey() ? isRefusedKey(name) : ids.parseNotified(name.text()) == null;
+        return sales.find(file.payment).map(Tracked::view).orElse(PaymentView.NONE);
     }
 
     private boolean rename(PaymentName first, PaymentName name, String payment) {
-        if (isFilesSale(payment) || madeBy(name, file.payment)) return true;
-        if (file.isOnHold() && file.notified != null && !name.equals(replaced) && !meansNone(name)
+        if (isFilesSale(payment) || sales.madeBy(name, file.payment)) return true;
+        if (file.isOnHold() && file.notified != null && !name.equals(replaced) && !sales.meansNone(name)
                 && openSale(first).isPresent()) {
             // The hold may yet end with no capture.
             deliver(name, new Notice.Claim(file.probe()));
-            if (payment.isEmpty() && (mayCaptureHold(name) || madeBy(name, file.payment))) return true;
+            if (payment.isEmpty() && (mayCaptureHold(name) || sales.madeBy(name, file.payment))) return true;
         }
         if (isCorrected(name, payment)) {
             if (!file.payment.isEmpty()) file.moves = file.moves.leaving(name);
             return true;
         }
         if (name.equals(replaced) && !file.payment.isEmpty()) return true;
-        if (isEndedHold(file.payment)) {
+        if (sales.isEndedHold(file.payment)) {
             // It has listed what it was told, and nobody must book that as well.
             boolean agrees = told == null
                     || contradict(first, name,
@@ -453,7 +420,7 @@ final class Naming {
         boolean corrects = file.isMistyped();
         if (file.payment.isEmpty() && first.byKey()) {
             boolean wasLeft = file.moves.former().contains(name);
-            corrects = isInherited ? !meansNone(name) : (wasLeft || payment.isEmpty()) && isLatest.test(name);
+            corrects = isInherited ? !sales.meansNone(name) : (wasLeft || payment.isEmpty()) && isLatest.test(name);
             // Late events, and those of the intent, still bear a key that the charge has left.
             if (wasLeft && !corrects) return true;
             // Before version 7, its failure under that key is final.
@@ -461,7 +428,7 @@ final class Naming {
         }
         if (payment.isEmpty() && !corrects) return contradict(first, name, "");
         if (!file.payment.isEmpty()) {
-            Tracked named = sale(file.payment).isPresent() ? null : sale(payment).orElse(null);
+            Tracked named = sales.sale(file.payment).isPresent() ? null : sales.sale(payment).orElse(null);
             if (named == null) return contradict(first, name, "");
             // The first id was lost, and leads nowhere.
             boolean agrees = hasThisCharge(named)
@@ -470,7 +437,7 @@ final class Naming {
             return agrees;
         }
         if (told == null && first.equals(file.notified)) told = file.probe();
-        Notice earlier = first.byKey() && !madeBy(first, payment) ? told : null;
+        Notice earlier = first.byKey() && !sales.madeBy(first, payment) ? told : null;
         Delivery delivery = earlier == null ? Delivery.UNKNOWN_PAYMENT : deliver(first, earlier);
         if (delivery == Delivery.APPLIED || delivery == Delivery.CONTRADICTED) {
             keyHasPayment();
@@ -485,7 +452,7 @@ final class Naming {
                 && file.moves.former().contains(name);
         if (delivery == Delivery.PARKED || returns) {
             // The file has room for only one key that has yet to hear of a departure.
-            if (file.moves.isUnfinished() && !madeBy(new PaymentName(file.moves.leftKey(), true), payment))
+            if (file.moves.isUnfinished() && !sales.madeBy(new PaymentName(file.moves.leftKey(), true), payment))
                 leaveKey(() -> true);
             file.moves = file.moves.withNoticesUnder(first.text());
         }
@@ -500,19 +467,14 @@ final class Naming {
     /** Earlier events still bear a name that meant no payment, and may come at any time. */
     private boolean isCorrected(PaymentName name, String payment) {
         boolean mistyped = !name.byKey() && payment.isEmpty();
-        if (file.payment.isEmpty()) return mistyped || (!file.isMistyped() && isEndedHold(payment));
-        return mistyped || sale(payment).map(Naming::hasEnded).orElse(file.moves.former().contains(name))
-                || isRefusedKey(name);
+        if (file.payment.isEmpty()) return mistyped || (!file.isMistyped() && sales.isEndedHold(payment));
+        return mistyped || sales.sale(payment).map(Sales::hasEnded).orElse(file.moves.former().contains(name))
+                || sales.isRefusedKey(name);
     }
 
     /** The file may still have the id of a hold that has been captured since, or one that was lost. */
     boolean isFilesSale(String payment) {
         return !payment.isEmpty() && (payment.equals(file.payment) || payment.equals(present(file.payment)));
-    }
-
-    private boolean isRefusedKey(PaymentName name) {
-        return name.byKey() && ledger.call(gateway -> gateway.findByKey(name.text())).join()
-                .orElse(null) instanceof Outcome.Refused;
     }
 
     private void moveTo(PaymentName name, String payment) {
@@ -547,16 +509,10 @@ final class Naming {
         return "the charge belongs to " + first.text() + ", and is now said to belong to " + name.text();
     }
 
-    /** Whether a name is the key that made a payment or its hold. The id alone nearly always tells. */
-    private boolean madeBy(PaymentName name, String payment) {
-        return name.byKey() && (new SaleIds(payment, null).hasKey(name.text())
-                || sale(payment).filter(found -> SaleIds.of(ids, found.recorded()).hasKey(name.text())).isPresent());
-    }
-
     /** A lost id leads to its replacement only while its key is retained, so the file keeps the new one. */
     private String present(String payment) {
         if (payment.equals(file.knownPresent)) return payment;
-        Optional<String> present = find(payment).map(found -> ids.format(found.recorded()));
+        Optional<String> present = sales.find(payment).map(found -> ids.format(found.recorded()));
         present.ifPresent(id -> file.knownPresent = id);
         return present.orElse(payment);
     }
@@ -568,9 +524,10 @@ final class Naming {
     private String resolve(PaymentName name, long chargeTime) {
         if (!name.byKey()) return ids.parseNotified(name.text()) == null ? "" : present(name.text());
         var outcome = ledger.call(gateway -> gateway.findByKey(name.text())).join().orElse(null);
-        if (!(outcome instanceof Outcome.Applied<Tracked>(Tracked made, _)) || !(isPayment(made) || isCardHold(made)))
+        if (!(outcome instanceof Outcome.Applied<Tracked>(Tracked made, _))
+                || !(Sales.isPayment(made) || Sales.isCardHold(made)))
             return "";
-        Tracked found = saleOf(made).orElse(made);
+        Tracked found = sales.saleOf(made).orElse(made);
         boolean means = hasThisCharge(found)
                 || (made.recorded().time() - ledger.gateway().rules().windowMicros() <= chargeTime
                         && !ledger.call(gateway -> gateway.hasEndedUse(name.text())).join());
@@ -611,26 +568,5 @@ final class Naming {
     boolean hasThisCharge(Tracked payment) {
         Charge bound = payment.view().charge();
         return bound != null && !file.id.isEmpty() && bound.id().equals(file.id);
-    }
-
-    private boolean isEndedHold(String id) {
-        return sale(id).filter(Naming::hasEnded).isPresent();
-    }
-
-    /** Whether a sale is a hold that will never be captured. */
-    private static boolean hasEnded(Tracked sale) {
-        return sale.sequel() instanceof Sequel.Released;
-    }
-
-    private static boolean hasFailed(Tracked sale) {
-        return sale.view().totals().status() == Facts.Status.FAILED;
-    }
-
-    private static boolean isCardHold(Tracked found) {
-        return found.recorded().cause() instanceof Cause.Hold hold && hold.processor() != null;
-    }
-
-    static boolean isPayment(Tracked found) {
-        return found.recorded().cause() instanceof Cause.Payment;
     }
 }

@@ -34,7 +34,7 @@ record Recollection(BackgroundGateway ledger, Naming naming, ChargeFile file) {
      * @param isNotified whether a notification says that the charge has collected, though it may not have been applied yet
      */
     void recallConfirmation(BooleanSupplier isNotified) {
-        file.confirmed = !file.state.hasOutcome() && (naming.find(naming.likelyPayment())
+        file.confirmed = !file.state.hasOutcome() && (new Sales(ledger).find(naming.likelyPayment())
                 .filter(found -> file.id.isEmpty() ? needsNoConfirming(found) : naming.hasThisCharge(found))
                 .isPresent() || (!file.id.isEmpty() && isNotified.getAsBoolean()));
     }

@@ -61,7 +61,8 @@ class StripeClaimsTest extends StripeScript {
         }
 
         void run(String steps) {
-            for (char step : steps.toCharArray()) {
+            for (int at = 0; at < steps.length(); at++) {
+                char step = steps.charAt(at);
                 switch (step) {
                     case 'A' -> rig.payByCard(a, 5_000);
                     case 'B' -> rig.payByCard(b, 5_000);
@@ -105,7 +106,8 @@ class StripeClaimsTest extends StripeScript {
         rig.account.connected = account.isEmpty() ? null : account;
         orders(steps).forEach(order -> {
             var story = new Story(isLabelled);
-            for (char step : order.toCharArray()) {
+            for (int at = 0; at < order.length(); at++) {
+                char step = order.charAt(at);
                 // In every other story, the janitor comes only at the end.
                 story.run(step + (stories % 2 == 0 ? "j" : ""));
                 assertThat(story.available()).as("after %s of %s", step, order).contains(0L);

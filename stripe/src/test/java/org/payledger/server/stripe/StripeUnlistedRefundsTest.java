@@ -49,7 +49,8 @@ class StripeUnlistedRefundsTest extends StripeScript {
             List<Event> events = rig.account.take();
             sale.finish(refund, false);
             List<Event> failure = only("refund.failed", rig.account.take());
-            for (char step : order.toCharArray()) {
+            for (int at = 0; at < order.length(); at++) {
+                char step = order.charAt(at);
                 switch (step) {
                     case 'T' -> rig.send(only("charge.refunded", events));
                     case 'E' -> rig.send(only("refund.created", events));

@@ -96,7 +96,7 @@ final class Binding {
     /** The ids of the slow charges that are known to be this payment's. */
     List<String> debits() {
         return attempts.stream().filter(attempt -> attempt.processing() && isTrusted(attempt))
-                .map(attempt -> attempt.charge().id()).filter(id -> !id.isEmpty()).toList();
+                .map(attempt -> attempt.charge().id()).filter(id -> !id.isEmpty()).sorted().toList();
     }
 
     /** Whether it has failed, and a slow charge that began beside or after the failed ones may yet collect it. */
