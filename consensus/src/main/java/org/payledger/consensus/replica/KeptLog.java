@@ -21,10 +21,9 @@ final class KeptLog {
     /**
      * Somebody lacks the entries after an index.
      *
-     * @param assuredBytes how much is kept for it, even beyond the node's room
-     * @param ofPeer whether the room that is left must limit even that
+     * @param assuredBytes how much is kept for it even beyond the node's room, while as much of the disk stays free
      */
-    private record Want(long after, long assuredBytes, boolean ofPeer) {}
+    private record Want(long after, long assuredBytes) {}
 
     private record Held(long index, long sinceNanos) {}
 
@@ -56,10 +55,11 @@ final class KeptLog {
         if (!disk.hasShelvedUpTo(Long.MAX_VALUE)) site.room().note(site.group(), 0);
     }
 
-    /** Gives up what peers may want, if the disk is short of room. A replica with a full disk never gets as far as a run. It blocks. */
+    /** Gives up old log, if the disk is short of room. A replica with a full disk never gets as far as a run. It blocks. */
     static void makeRoom(Site site, Log disk) throws IOException {
         if (!disk.hasShelvedUpTo(Long.MAX_VALUE) || site.options().logRoom().mostBytes(0) >= 0) return;
-        disk.shrinkShelfTo(GROWTH_WHILE_WANTED * site.options().checkpointLogBytes());
+        disk.shrinkShelfTo(Math.min(GROWTH_WHILE_WANTED * site.options().checkpointLogBytes(),
+                disk.shelvedBytes() / 2 + site.options().logRoom().freeBytes() / 2));
     }
 
     /**
@@ -73,7 +73,7 @@ final class KeptLog {
 
         long stretchBytes = site.options().checkpointLogBytes();
         List<Want> wants = new ArrayList<>();
-        wants.add(new Want(machineWantsAfter, GROWTH_WHILE_WANTED * stretchBytes, false));
+        wants.add(new Want(machineWantsAfter, GROWTH_WHILE_WANTED * stretchBytes));
         for (long index : copied)
             addPeer(wants, index, GROWTH_DURING_A_COPY * stretchBytes);
         for (long index : heldByMembers())
@@ -92,7 +92,7 @@ final class KeptLog {
 
     /** A peer's last entry is wanted too, since an append names the entry before its own. */
     private void addPeer(List<Want> wants, long held, long assuredBytes) {
-        if (held < log.base().index() && held + 1 >= log.oldest()) wants.add(new Want(held - 1, assuredBytes, true));
+        if (held < log.base().index() && held + 1 >= log.oldest()) wants.add(new Want(held - 1, assuredBytes));
     }
 
     /** How far each other member has the log, unless it has been there for too long. Where that is not known, it may lack all. */
@@ -115,8 +115,7 @@ final class KeptLog {
         long utmostBytes = site.room().utmostBytesFor(site.group());
         long keptAfter = Long.MAX_VALUE;
         for (Want want : wants) {
-            long mostBytes = Math.max(roomBytes,
-                    want.ofPeer ? Math.min(want.assuredBytes, utmostBytes) : want.assuredBytes);
+            long mostBytes = Math.max(roomBytes, Math.min(want.assuredBytes, utmostBytes));
             if (want.after < Math.min(keptAfter, base.index()) && disk.bytesKeptAfter(want.after) < mostBytes)
                 keptAfter = want.after;
         }

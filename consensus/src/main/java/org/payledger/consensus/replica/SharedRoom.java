@@ -27,7 +27,7 @@ final class SharedRoom {
         return room.mostBytes(all) - (all - keptBytes.getOrDefault(group, 0L));
     }
 
-    /** The most that it may keep even for a peer that is copying: the node's old log never takes more than it leaves free. It blocks. */
+    /** The most that it may keep even for the archive or for a peer that is copying: the node's old log never takes more than it leaves free. It blocks. */
     long utmostBytesFor(int group) throws IOException {
         return keptBytes.getOrDefault(group, 0L) + (room.freeBytes() - allBytes()) / 2;
     }

@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.payledger.consensus.LogEntry;
 import org.payledger.consensus.LogMark;
 import org.payledger.consensus.core.Entry;
@@ -70,6 +72,25 @@ class CheckpointerTest {
         RaftLog log = Objects.requireNonNull(roomy.raft(0)).log();
         assertThat(log.base().index()).isGreaterThan(50);
         assertThat(log.oldest()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100000000, true", "100000, false"})
+    void beyondThatRoomItStaysOnlyWhileAsMuchOfTheDiskIsFree(long freeBytes, boolean isKept) {
+        var tight = new Group(1, 1);
+        tight.checkpointLogBytes = 512 << 10;
+        tight.freeBytes = _ -> freeBytes;
+        tight.start(0);
+        tight.node(0).diary().logWantedAfter = 0;
+        tight.node(0).diary().logCacheBytes = 10 * 128;
+        for (int entry = 0; entry < 200; entry++) {
+            assertThat(tight.await(tight.propose(tight.leader(), 10 << 10))).isTrue();
+            tight.runFor(100);
+        }
+
+        RaftLog log = Objects.requireNonNull(tight.raft(0)).log();
+        assertThat(log.base().index()).isGreaterThan(50);
+        assertThat(log.oldest() == 1).isEqualTo(isKept);
     }
 
     @Test
