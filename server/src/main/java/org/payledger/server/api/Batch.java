@@ -111,10 +111,10 @@ final class Batch extends Answers {
 
     /** Starts as many items as fit in a slice of this turn, and the rest in later ones. */
     private void startFrom(int first, List<?> items, Starter starter) {
-        long begun = System.nanoTime();
+        long begun = request.nanoTime();
         for (int i = first; i < items.size(); i++) {
             int item = i;
-            if (item % ITEMS_PER_LOOK == 0 && item > first && System.nanoTime() - begun > SLICE_NANOS) {
+            if (item % ITEMS_PER_LOOK == 0 && item > first && request.nanoTime() - begun > SLICE_NANOS) {
                 request.eventLoop().schedule(() -> afterWait(() -> startFrom(item, items, starter)), 0,
                         TimeUnit.NANOSECONDS);
                 return;

@@ -50,7 +50,11 @@ final class AnswerWriter {
     /** The {@code Date} header, and the name of the one that follows it. */
     private byte[] dateAndType = {};
     private AsciiString date = AsciiString.EMPTY_STRING;
-    private long datedNanos = System.nanoTime() - DATE_NANOS;
+    private long datedNanos;
+
+    AnswerWriter(long nowNanos) {
+        datedNanos = nowNanos - DATE_NANOS;
+    }
 
     /** Takes an answer, and returns its status. */
     int load(Exchange exchange, Response answer) {

@@ -164,6 +164,11 @@ final class Exchange implements Request, Admission.Waiter, BiConsumer<Response, 
     }
 
     @Override
+    public long nanoTime() {
+        return connection.loop.nanoTime();
+    }
+
+    @Override
     public long startNanos() {
         return startNanos;
     }

@@ -38,8 +38,8 @@ public final class HttpServer implements AutoCloseable {
     public record Listener(InetSocketAddress address, EventLoopGroup loops, @Nullable Supplier<SslContext> tls,
             Limits limits) {}
 
-    private static final int LINGER_MILLIS = 500;
-    private static final int DRAIN_MILLIS = 5_000;
+    static final int LINGER_MILLIS = 500;
+    static final int DRAIN_MILLIS = 5_000;
     private static final int CORES_PER_HANDSHAKE_THREAD = 4;
     /** A loop must be able to hold a few of the largest requests, so a small heap has few loops, however many cores. */
     private static final long LEAST_MEMORY_BYTES = 3L * Limits.LARGE_BODY_BYTES;
@@ -68,7 +68,7 @@ public final class HttpServer implements AutoCloseable {
         long memoryBytes = Math.max(LEAST_MEMORY_BYTES, limits.memoryBytes() / workers.size());
         for (IoEventLoop worker : workers) {
             loops.add(new Loop(worker, gateways.apply(worker), new Guard(authenticator), usage, memoryBytes,
-                    limits.roomBytes()));
+                    limits.roomBytes(), System::nanoTime));
         }
         placement = new Placement(
                 loops.stream().map(loop -> new Placement.Load(loop::requestsStarted, loop::multiplexed)).toList());

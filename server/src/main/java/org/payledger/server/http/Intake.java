@@ -34,12 +34,13 @@ final class Intake implements RequestReader.Sink {
     private boolean unread;
     /** Whether the parser waits for the caller, and since when it has waited for this head or body. */
     private boolean starved = true;
-    private long starvedNanos = System.nanoTime();
+    private long starvedNanos;
 
     Intake(Connection connection, Outbox outbox, Router router) {
         this.connection = connection;
         this.outbox = outbox;
         this.router = router;
+        starvedNanos = connection.loop.nanoTime();
     }
 
     boolean isOpen() {

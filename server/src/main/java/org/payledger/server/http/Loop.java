@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Queue;
+import java.util.function.LongSupplier;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.server.fairness.Shares;
 import org.payledger.server.fairness.Usage;
@@ -33,17 +34,17 @@ final class Loop {
     private static final Lane[] LANES = Lane.values();
 
     private final IoEventLoop eventLoop;
+    private final LongSupplier clock;
     private final Gateway gateway;
     private final Guard guard;
     private final Shares shares;
     private final ByteBuffer input = ByteBuffer.allocateDirect(Socket.READ_BYTES);
-    private final AnswerWriter writer = new AnswerWriter();
+    private final AnswerWriter writer;
     private final RequestLog log = new RequestLog(LoggerFactory.getLogger(RequestLog.class)::info);
     private final Output staging = new Output();
     private final Occupancy occupancy;
     private final Admission[] lanes;
-    private final Stragglers[] stragglers = Arrays.stream(LANES).map(_ -> new Stragglers(System.nanoTime()))
-            .toArray(Stragglers[]::new);
+    private final Stragglers[] stragglers;
     /** Connections with something to parse or to send. */
     private final Queue<Connection> readyKnown = new ArrayDeque<>();
     private final Queue<Connection> readyStrangers = new ArrayDeque<>();
@@ -54,18 +55,23 @@ final class Loop {
     private boolean tickDue;
     private boolean freeing;
     private boolean anyWaited;
-    private long turnedNanos = System.nanoTime();
-    private long nowNanos = turnedNanos;
+    private long turnedNanos;
+    private long nowNanos;
     private long readySinceNanos;
     private int parsedAtOnce;
     private int requestsStarted;
     private int multiplexed;
 
-    Loop(IoEventLoop eventLoop, Gateway gateway, Guard guard, Usage usage, long memoryBytes, int roomBytes) {
+    Loop(IoEventLoop eventLoop, Gateway gateway, Guard guard, Usage usage, long memoryBytes, int roomBytes,
+            LongSupplier clock) {
+        this.clock = clock;
+        turnedNanos = readClock();
+        writer = new AnswerWriter(nowNanos);
+        stragglers = Arrays.stream(LANES).map(_ -> new Stragglers(nowNanos)).toArray(Stragglers[]::new);
         this.guard = guard;
         this.eventLoop = eventLoop;
         this.gateway = gateway;
-        shares = new Shares(usage, System::nanoTime, task -> eventLoop.execute(() -> {
+        shares = new Shares(usage, clock, task -> eventLoop.execute(() -> {
             task.run();
             wake();
         }), change -> admission(Lane.WRITES).park(change));
@@ -121,8 +127,13 @@ final class Loop {
         return log;
     }
 
+    long nanoTime() {
+        return clock.getAsLong();
+    }
+
+    /** The same, and keeps the reading as {@link #nowNanos}. */
     long readClock() {
-        nowNanos = System.nanoTime();
+        nowNanos = nanoTime();
         return nowNanos;
     }
 
@@ -186,7 +197,7 @@ final class Loop {
     void hold(long bytes) {
         if (!occupancy.hold(bytes) || freeing) return;
         freeing = true;
-        occupancy.freeMemory(System.nanoTime());
+        occupancy.freeMemory(nanoTime());
         freeing = false;
     }
 

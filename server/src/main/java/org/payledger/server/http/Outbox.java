@@ -37,7 +37,7 @@ final class Outbox {
     private int lastWriteBytes;
     private long answeredBytes;
     private int writingBytes;
-    private long wroteNanos = System.nanoTime();
+    private long wroteNanos;
     private int unansweredCalls;
     /** What is left of the first request's answer, until its next part is asked for. */
     private Response.@Nullable Rest rest;
@@ -53,6 +53,7 @@ final class Outbox {
     Outbox(Transport transport, Connection connection) {
         this.transport = transport;
         this.connection = connection;
+        wroteNanos = connection.loop.nanoTime();
     }
 
     void add(Exchange exchange) {

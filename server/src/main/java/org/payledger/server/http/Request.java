@@ -87,7 +87,10 @@ public sealed interface Request permits Exchange {
     @Nullable
     Share share();
 
-    /** When the request's head arrived, by {@link System#nanoTime}. */
+    /** Reads its loop's monotonic clock. To be called on the event loop. */
+    long nanoTime();
+
+    /** When the request's head arrived, by that clock. */
     long startNanos();
 
     /** Says, for the log of slow requests, that its idempotency key has been reserved. To be called on the event loop. */

@@ -5,7 +5,7 @@ import java.net.InetAddress;
 import java.nio.ByteBuffer;
 
 /** The bytes of one connection, in plain text, through TLS, or in a stream of HTTP/2. It belongs to one event loop. */
-sealed interface Transport permits Socket, TlsSocket, Http2Request {
+interface Transport {
     /** What hears from a transport. */
     interface Receiver {
         /** @param bytes good only until this returns */

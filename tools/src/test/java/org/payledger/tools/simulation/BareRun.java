@@ -33,6 +33,7 @@ final class BareRun {
         random = scheduler.random().split();
         plan = BarePlan.draw(seed, random);
         diary.note(plan.toString());
+        Midnight.approach(seed, diary);
         ledger = new BareShards(plan, scheduler, diary);
         traffic = new Traffic(ledger, plan.stories());
         traffic.addCardsIfDue(seed);
@@ -86,7 +87,7 @@ final class BareRun {
             Rare.findIn(shard.commands(), diary);
         }
         return new Run.Result(scheduler.trace(), diary.reached, diary.forceRequests, history.exchanges().size(),
-                Duration.ofNanos(scheduler.nowNanos()));
+                Duration.ofNanos(diary.elapsedNanos()));
     }
 
     private void storm() {

@@ -5,6 +5,7 @@ import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.turbo.TurboFilter;
 import ch.qos.logback.core.spi.FilterReply;
+import java.time.Duration;
 import java.util.ConcurrentModificationException;
 import java.util.EnumMap;
 import java.util.EnumSet;
@@ -54,6 +55,7 @@ final class Diary implements AutoCloseable {
     final Set<Integer> rebuiltFromArchive = new HashSet<>();
 
     private final Scheduler scheduler;
+    private long beganNanos;
     private final Consumer<String> out;
     private @Nullable AssertionError broken;
 
@@ -77,8 +79,18 @@ final class Diary implements AutoCloseable {
         }
     }
 
+    /** Lets time pass before anything has started. */
+    void beginAfter(Duration time) {
+        scheduler.runFor(time);
+        beganNanos = scheduler.nowNanos();
+    }
+
+    long elapsedNanos() {
+        return scheduler.nowNanos() - beganNanos;
+    }
+
     void note(String what) {
-        out.accept(scheduler.nowNanos() / 1e9 + " " + what);
+        out.accept(elapsedNanos() / 1e9 + " " + what);
     }
 
     /** Ends the run after this event. A node might catch what was thrown at once, and so might a future. */

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -46,7 +45,7 @@ import org.payledger.tools.chaos.load.Recorder;
 final class KeyHolders {
     private static final int NODES = 3;
     private static final int KEYS = 4;
-    private static final String ROOT = secret(0);
+    private static final String ROOT = NodeApi.ROOT_KEY;
 
     /** The part of a node that checks keys. */
     private final class Node implements ShardPort, KeyCluster {
@@ -188,7 +187,7 @@ final class KeyHolders {
 
     private void rotate() {
         if (created == KEYS) return;
-        String secret = secret(++created);
+        String secret = NodeApi.secret(++created);
         boolean checkout = created % 2 == 0;
         var key = new ApiKey(Secrets.hash(secret), "holder", checkout ? Permission.PAYMENTS : Permission.ADMIN, 1);
         insist(new CreateApiKey(secret, checkout ? "payments" : "admin"), node -> node.keys.add(ROOT, key),
@@ -202,7 +201,7 @@ final class KeyHolders {
     }
 
     private void use(Node node) {
-        String secret = secret(random.nextInt(Math.max(1, created - 1), created + 1));
+        String secret = NodeApi.secret(random.nextInt(Math.max(1, created - 1), created + 1));
         boolean reads = ++uses % 2 == 0;
         attempt(node, new UseApiKey(secret, reads ? Purpose.READ : Purpose.PAY_OUT),
                 _ -> node.admit(secret, reads ? Permission.READ : Permission.WRITE));
@@ -261,9 +260,5 @@ final class KeyHolders {
 
     private void later(int mostMillis, Runnable step) {
         ledger.scheduler().after(Duration.ofMillis(1 + random.nextInt(mostMillis)), step);
-    }
-
-    private static String secret(int number) {
-        return "plk_" + HexFormat.of().toHexDigits(number).repeat(6);
     }
 }

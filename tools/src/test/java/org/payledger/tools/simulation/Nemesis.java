@@ -6,12 +6,15 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.ReplicaStatus;
+import org.payledger.server.cluster.ClusterMap;
 import org.payledger.simulator.Machine;
 import org.payledger.simulator.Scheduler;
 import org.payledger.simulator.SimulatedNetwork;
@@ -204,6 +207,10 @@ final class Nemesis {
             if (node.isUp()) node.machine.kill();
             cluster.start(id);
         });
+    }
+
+    void finalizeBy(Function<NodeProcess, CompletableFuture<ClusterMap>> command) {
+        operator.finalizing = command;
     }
 
     void finalizeUpgrade() {

@@ -24,6 +24,8 @@ final class Operator {
     private static final int MOST_CUT_OFFS = 3;
     private static final int NEWEST = ClusterVersions.THIS_RELEASE.newest();
 
+    Function<NodeProcess, CompletableFuture<ClusterMap>> finalizing = node -> node.finalizeUpgrade(NEWEST);
+
     private final Cluster cluster;
     private final Scheduler scheduler;
     private final Traffic traffic;
@@ -121,14 +123,14 @@ final class Operator {
         shards = Math.min(shards + more, cluster.plan.shards() + MOST_ADDED);
         int count = shards;
         Runnable grow = () -> command(map -> map.withShards(count), _ -> {});
-        if (cluster.map().clusterVersion() < NEWEST) give(node -> node.finalizeUpgrade(NEWEST), _ -> grow.run());
+        if (cluster.map().clusterVersion() < NEWEST) give(finalizing, _ -> grow.run());
         else
             grow.run();
     }
 
     /** It is refused while a node is down, and then given again. */
     void finalizeUpgrade() {
-        give(node -> node.finalizeUpgrade(NEWEST), _ -> {});
+        give(finalizing, _ -> {});
     }
 
     void finish() {

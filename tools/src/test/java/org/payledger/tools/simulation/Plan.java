@@ -48,6 +48,7 @@ record Plan(int nodes, int replicas, int shards, int zones, int mostLoops, boole
             faults.add(List.of(Fault.KILL, Fault.ISOLATION, Fault.PAUSE).get(random.nextInt(3)));
         if (faults.contains(Fault.ROT) || random.nextInt(8) == 0) faults.add(Fault.AUDIT);
         if (random.nextInt(4) == 0) faults.add(Fault.KILL_BEFORE_A_SYNC);
+        if (seed >= HttpCallers.FIRST_SEED && seed % 4 == 3) faults.add(Fault.UPGRADE);
         return new Plan(nodes, nodes >= 5 && random.nextInt(3) == 0 ? 5 : 3, shards, random.nextBoolean() ? 0 : 3,
                 random.nextInt(1, 4), random.nextBoolean(),
                 1L << (random.nextInt(4) == 0 ? random.nextInt(14, 17) : random.nextInt(17, 22)),

@@ -52,7 +52,9 @@ enum Rare {
     // Few seeds should reach this.
     READ_ON_A_LOOP,
     // Only the seeds with Eras reach this.
-    HISTORY_EVICTED;
+    HISTORY_EVICTED,
+    // Only the seeds that have HTTP and a midnight reach these.
+    PAYOUT_AT_MIDNIGHT, REVOCATION_DURING_A_BATCH, STOP_DURING_A_BATCH, SALES_AFTER_FINALIZING;
 
     /** What a thousand seeds must reach. */
     static final Set<Rare> OF_WHOLE_NODES = EnumSet.range(HALT, EXCESS_AFTER_A_CLOSED_ONE);

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.payledger.simulator.Machine;
 import org.payledger.simulator.Scheduler;
 import org.payledger.simulator.Simulation;
@@ -31,6 +32,8 @@ final class Run {
     private final RandomGenerator random;
     /** The round in which the operator finalizes an upgrade for which callers wait, or -1. */
     private final int finalizingRound;
+    private @Nullable InterruptedBatches batches;
+    private @Nullable FinalizedSales sales;
 
     private Run(long seed, Function<RandomGenerator, Plan> planner, Simulation simulation, Diary diary) {
         random = simulation.scheduler().random().split();
@@ -39,6 +42,7 @@ final class Run {
         cluster = new Cluster(simulation, plan, diary);
         traffic = new Traffic(cluster);
         traffic.addCardsIfDue(seed);
+        Midnight.approach(seed, diary);
         finalizingRound = seed >= Traffic.FIRST_SEED_WITH_OFFICE && plan.faults().contains(Fault.UPGRADE)
                 ? random.nextInt(plan.rounds() + 1)
                 : -1;
@@ -47,6 +51,11 @@ final class Run {
         archives = new Archives(cluster, seed >= Eras.FIRST_SEED);
         audits = new Audits(cluster);
         nemesis = new Nemesis(cluster, traffic, backups);
+        if (HttpCallers.areIn(seed, plan)) {
+            var http = new HttpCallers(cluster, cluster.scheduler.random().split());
+            batches = new InterruptedBatches(cluster, traffic.callers, http, cluster.scheduler.random().split());
+            if (plan.faults().contains(Fault.UPGRADE)) sales = new FinalizedSales(cluster, traffic.callers, http);
+        }
     }
 
     /** Throws an {@link AssertionError} that names the seed if anything is wrong. */
@@ -85,6 +94,7 @@ final class Run {
             if (cluster.lostWrites) {
                 history = judgeLoss();
             } else {
+                if (batches != null) batches.judgeAndResend(traffic.readEverything());
                 traffic.probe();
                 history = traffic.readEverything();
             }
@@ -106,7 +116,7 @@ final class Run {
         Scheduler scheduler = cluster.scheduler;
         return new Result(scheduler.trace(), cluster.diary.reached, cluster.diary.forceRequests,
                 history.exchanges().size(),
-                Duration.ofNanos(scheduler.nowNanos()));
+                Duration.ofNanos(cluster.diary.elapsedNanos()));
     }
 
     /** Keys that are kept only for minutes may expire meanwhile, and then rightly pay again. */
@@ -152,6 +162,11 @@ final class Run {
         cluster.ids().forEach(cluster::start);
         traffic.openAccounts();
         archives.begin();
+        if (sales != null) {
+            sales.openAccounts();
+            nemesis.finalizeBy(sales::finalizeThrough);
+        }
+        if (batches != null) batches.start();
         for (int round = 0; round < cluster.plan.rounds(); round++) {
             long spreadMillis = 1L << random.nextInt(1, 9);
             traffic.burst(spreadMillis);

@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.payledger.tools.chaos.check.Checker;
 import org.payledger.tools.chaos.check.Findings;
 import org.payledger.tools.chaos.history.Exchange;
@@ -47,6 +48,7 @@ final class Traffic {
     private final RandomGenerator random;
     private final List<Story> stories = new ArrayList<>();
     private final Map<Integer, Subscriber> subscribers = new TreeMap<>();
+    private @Nullable Midnight midnight;
 
     /** Follows one partition of the feed during the faults. */
     private final class Subscriber {
@@ -109,11 +111,14 @@ final class Traffic {
         if (seed >= PayoutTermsStory.FIRST_SEED)
             stories.add(PayoutTermsStory
                     .of(1 + stories.stream().mapToInt(Story::weight).sum() / 6, callers, people, random));
+        if (Midnight.isIn(seed) && ledger.rules().finalized())
+            midnight = new Midnight(ledger, callers, ledger.scheduler().random().split());
     }
 
     void openAccounts() {
         callers.sendBatch(people.accounts(), _ -> {});
         callers.awaitAnswers();
+        if (midnight != null) midnight.start();
     }
 
     /** Starts some stories within the coming milliseconds. */
@@ -154,6 +159,7 @@ final class Traffic {
         var findings = new Findings();
         Checker.check(history, findings);
         requireNone(findings);
+        if (midnight != null) midnight.judge(history);
         Rare.findIn(history, ledger.diary());
     }
 

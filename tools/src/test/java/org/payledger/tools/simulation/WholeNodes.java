@@ -152,6 +152,6 @@ record WholeNodes(Cluster cluster) implements SimulatedLedger {
         long setAhead = cluster.ids().stream().filter(id -> cluster.machine(id).shifts().stream()
                 .mapToLong(shift -> Math.max(0, shift.by().toNanos())).sum() >= far).count();
         return setAhead > cluster.plan.replicas() / 2
-                || (mayLackMonotonicClocks() && (setAhead > 0 || cluster.scheduler.nowNanos() >= far));
+                || (mayLackMonotonicClocks() && (setAhead > 0 || diary().elapsedNanos() >= far));
     }
 }
