@@ -46,10 +46,12 @@ in both. But the true date is node 0's in the first, and node 1's in the second.
 | Candidate | Why it does not help |
 |---|---|
 | The rates that were measured while three nodes ran | They help only if the crystal was already bad. The runs above part at the death |
-| The hardware clock | It has a crystal of its own, but reading it needs a privilege, and a virtual machine's is emulated |
+| The hardware clock | It has a crystal of its own, and Linux shows its whole seconds to anyone. But a virtual machine's is emulated from the same source, and some machines have none. Where it is real, it could help. This was not built |
 | The dates of clients, or the archive's `Date` header | A cluster need have neither, so no such rule is right in every cluster. Where there is one, it could help: a date that only picks one of two node clocks, which are within a minute, cannot move ledger time beyond them. This was not built |
 | Other nodes of the cluster | A cluster of three has none |
 | The middle of the two | It halves the error, but frees holds early in the second run. The earlier clock frees them late or on time |
 | 503 | It is never wrong, but two ordinary crystals drift a second apart within a day, so one dead node would stop the shard |
+| 503 only until the gap is under a second again, or only for writes | The same outage. It also fails `besideADeadNodeAClockThatIsSlewedAheadDuringAnOutageFreesNoHoldEarly`, which demands an answer in the second run. Neither known issue would pass, since both demand an answer too |
+| The later clock | It would pass both known issues, and free a hold early in the second run. Keeping the funds is the safer error |
 
 So the two known issues stay, for a bad crystal. A gentle slew has the same effect for now. They ask for the first run's answer, and `besideADeadNodeAClockThatIsSlewedAheadDuringAnOutageFreesNoHoldEarly` for the second's.

@@ -53,6 +53,7 @@ public final class MedianClock {
     private final Map<Integer, Reading> readings = new ConcurrentHashMap<>();
     private volatile long aheadMicros;
     private volatile long aheadSinceNanos;
+    private volatile @Nullable KeptClockError keptError;
 
     public MedianClock(int self, LongSupplier wallMicros, LongSupplier nanos, LongSupplier slewNanos) {
         this.self = self;
@@ -63,6 +64,10 @@ public final class MedianClock {
         pace = new MedianPace(self, synchronised);
         tieBreak = new TieBreak(() -> nanos.getAsLong() - slew.nanos());
         steady = new SteadyClock(wallMicros.getAsLong(), now / 1000);
+    }
+
+    public void keepErrorIn(KeptClockError file) {
+        keptError = file;
     }
 
     /** This node's own clock, less any jump ahead that is still in doubt. */
@@ -223,6 +228,20 @@ public final class MedianClock {
                 suspectWrongClock(nodes, own, agreed);
             });
         }
+        KeptClockError error = keptError;
+        if (error != null) recall(error, nodes, times, own);
+    }
+
+    /** Keeps this clock's error. If nothing else decides a tie, and that error is just what parts the two, the other clock is right. */
+    private void recall(KeptClockError error, List<Integer> nodes, long[] times, long own) {
+        Long memory = tieBreak.memoryOf(self);
+        if (memory != null) {
+            error.keep(own - memory, nanos.getAsLong());
+            return;
+        }
+        if (!isTie(times) || decide(nodes, times, own).isPresent()) return;
+        long other = times[times[0] == own ? 1 : 0];
+        if (error.explains(own - other)) tieBreak.remember(self, other);
     }
 
     private void suspectWrongClock(List<Integer> nodes, long own, long agreedMicros) {

@@ -33,6 +33,7 @@ import org.payledger.server.cluster.FullStop;
 import org.payledger.server.cluster.Gossip;
 import org.payledger.server.cluster.HindranceMeter;
 import org.payledger.server.cluster.Inquests;
+import org.payledger.server.cluster.KeptClockError;
 import org.payledger.server.cluster.LeadingRegion;
 import org.payledger.server.cluster.MapRecovery;
 import org.payledger.server.cluster.MapRegister;
@@ -76,15 +77,16 @@ public final class Node {
     public record Environment(Loops loops, Network network, NodeDirectory directory, Maps maps, MapChart chart,
             ConsensusOptions consensus, Storage storage, Duration rebuildAfter, MeterRegistry registry,
             LongSupplier compilingMillis, LongSupplier probeNanos, HindranceMeter.Core core, ChargeAdapter charges,
-            Archiving archiving, KeptSightings sightings) {
-        /** Reads a file, so call it on no loop. */
+            Archiving archiving, KeptSightings sightings, KeptClockError clockError) {
+        /** Reads files, so call it on no loop. */
         public Environment(Loops loops, Network network, NodeDirectory directory, Maps maps, MapChart chart,
                 ConsensusOptions consensus, Storage storage, Duration rebuildAfter, MeterRegistry registry,
                 LongSupplier compilingMillis, LongSupplier probeNanos, HindranceMeter.Core core, ChargeAdapter charges,
                 Archiving archiving) {
             this(loops, network, directory, maps, chart, consensus, storage, rebuildAfter, registry, compilingMillis,
                     probeNanos, core, charges, archiving,
-                    new KeptSightings(directory.stopwatches(), consensus.bootId()));
+                    new KeptSightings(directory.stopwatches(), consensus.bootId()),
+                    new KeptClockError(directory.clockError(), loops.first()));
         }
     }
 
@@ -117,6 +119,7 @@ public final class Node {
         volumes = new Volumes(environment.archiving(), environment.directory().root(),
                 maps::current, environment.registry());
         clock = new MedianClock(network.self(), loop::wallMicros, loop::nanoTime, loop::slewNanos);
+        clock.keepErrorIn(environment.clockError());
         var firstTime = new FirstTime(() -> background().call(gateway -> gateway.tick(0)), loop::nanoTime);
         var digests = new DigestExchange(network, maps.current().replicas());
         hosts = new Hosts(environment.directory(),

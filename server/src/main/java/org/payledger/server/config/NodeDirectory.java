@@ -99,6 +99,11 @@ public record NodeDirectory(Path root) {
         return data().resolve("stopwatches");
     }
 
+    /** How wrong this node's clock was last known to be. */
+    public Path clockError() {
+        return data().resolve("clock-error");
+    }
+
     public Path apiKeys() {
         return data().resolve("api-keys");
     }

@@ -19,6 +19,12 @@ final class BareShardsTest {
     }
 
     @Test
+    void keepsEveryPromiseAtMidnight() {
+        assertThat(LongStream.range(0, 16).parallel().mapToObj(number -> BareRun.of(HttpCallers.FIRST_SEED + number))
+                .flatMap(result -> result.reached().stream())).contains(Rare.PAYOUT_AT_MIDNIGHT);
+    }
+
+    @Test
     void reachesEveryKindOfTransaction() {
         assertThat(LongStream.range(0, 20).flatMap(seed -> LongStream.of(seed, Traffic.FIRST_SEED_WITH_CARDS + seed))
                 .mapToObj(BareRun::causesOf).flatMap(List::stream)

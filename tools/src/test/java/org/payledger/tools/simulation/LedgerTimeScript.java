@@ -3,6 +3,9 @@ package org.payledger.tools.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -43,6 +46,15 @@ abstract class LedgerTimeScript {
 
     static void shiftClocks(Cluster cluster, Duration step) {
         cluster.ids().forEach(id -> cluster.machine(id).shiftClock(step));
+    }
+
+    /** The node's next process then knows as little of its clock as after an upgrade. */
+    static void forgetClockError(Cluster cluster, int id) {
+        try {
+            Files.delete(NodeProcess.directoryOn(cluster.machine(id).disk()).clockError());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     void restartTwoWhileTheThirdIsCutOff(Cluster cluster) {

@@ -175,9 +175,11 @@ final class LedgerTimeTest extends LedgerTimeScript {
                 .hasMessage(IN_DOUBT);
     }
 
-    @Test
-    void aStopIsNotTakenForProofOfAClockThatIsAheadByAsMuch() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aStopIsNotTakenForProofOfAClockThatIsAheadByAsMuch(boolean forgets) {
         Cluster cluster = withTwoClocksApartBy(Duration.ofSeconds(5));
+        if (forgets) forgetClockError(cluster, 1);
         Operation late = captureOf(cluster, "late", 20);
         long expiry = cluster.scheduler.nowNanos() + Duration.ofSeconds(20).toNanos();
         List.of(0, 1).forEach(id -> cluster.machine(id).kill());
@@ -185,7 +187,7 @@ final class LedgerTimeTest extends LedgerTimeScript {
         List.of(0, 1).forEach(cluster::start);
         cluster.demand("a leader", () -> !cluster.leadersOf(0).isEmpty());
         cluster.scheduler.runFor(Duration.ofSeconds(2));
-        assertThat(cluster.running()).allMatch(node -> node.node().cluster().gossip().isTied());
+        assertThat(cluster.running()).allMatch(node -> node.node().cluster().gossip().isTied() == forgets);
         cluster.start(2);
         cluster.scheduler.runFor(Duration.ofNanos(expiry - cluster.scheduler.nowNanos()).plusMillis(100));
         assertThatThrownBy(() -> call(cluster, gateway -> gateway.submit("late capture", late)))

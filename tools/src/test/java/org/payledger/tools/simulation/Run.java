@@ -54,7 +54,8 @@ final class Run {
         if (HttpCallers.areIn(seed, plan)) {
             var http = new HttpCallers(cluster, cluster.scheduler.random().split());
             batches = new InterruptedBatches(cluster, traffic.callers, http, cluster.scheduler.random().split());
-            if (plan.faults().contains(Fault.UPGRADE)) sales = new FinalizedSales(cluster, traffic.callers, http);
+            if (plan.faults().contains(Fault.UPGRADE))
+                sales = new FinalizedSales(cluster, traffic.callers, http, cluster.scheduler.random().split());
         }
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -142,6 +143,16 @@ final class SimulationTest {
         List<Run.Result> results = LongStream.range(0, 12).map(turn -> Plan.FIRST_SEED_WITH_KEPT_LOG + turn).parallel()
                 .mapToObj(seed -> seed % 2 == 0 ? Run.of(seed) : Run.ofLosses(seed, _ -> {}, _ -> {})).toList();
         assertThat(results).allSatisfy(result -> assertThat(result.attempts()).isPositive());
+    }
+
+    /** The first seed runs twice, since the HTTP server must not read a real clock. */
+    @Test
+    void keepsEveryPromiseThroughRevocationsGentleStopsMidnightAndFinalize() {
+        List<Run.Result> results = LongStream.of(0, 0, 4, 3).parallel()
+                .mapToObj(number -> Run.of(HttpCallers.FIRST_SEED + number)).toList();
+        assertThat(results.stream().flatMap(result -> result.reached().stream()))
+                .containsAll(EnumSet.range(Rare.PAYOUT_AT_MIDNIGHT, Rare.SALES_AFTER_FINALIZING));
+        assertThat(results.get(0)).isEqualTo(results.get(1));
     }
 
     @Test

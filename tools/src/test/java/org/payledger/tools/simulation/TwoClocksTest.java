@@ -14,7 +14,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.model.Operation;
-import org.payledger.testkit.KnownIssue;
 
 /** Node 2 is dead, and node 1's clock is wrong. */
 final class TwoClocksTest extends LedgerTimeScript {
@@ -39,6 +38,7 @@ final class TwoClocksTest extends LedgerTimeScript {
     @CsvSource({"-40,true", "-40,false", "3600,true", "3600,false"})
     void ifNothingShowsWhichClockIsRightRequestsWaitForItsCorrectionOrAThirdNode(int seconds, boolean corrects) {
         Cluster cluster = withTwoClocksApartBy(Duration.ofSeconds(seconds));
+        forgetClockError(cluster, 1);
         restartBothAroundAnOutage(cluster);
         assertThatThrownBy(() -> call(cluster, gateway -> gateway.tick(0))).isInstanceOf(Unavailable.class);
         assertThat(cluster.running()).allMatch(node -> node.node().cluster().gossip().isTied());
@@ -50,11 +50,32 @@ final class TwoClocksTest extends LedgerTimeScript {
     }
 
     @Test
-    @KnownIssue(symptom = "a request.*Unavailable")
     void twoNodesThatHaveBothRestartedServeThoughTheirClocksDiffer() {
         Cluster cluster = withTwoClocksApartBy(Duration.ofSeconds(-8));
         restartBothAroundAnOutage(cluster);
         assertThatCode(() -> call(cluster, gateway -> gateway.tick(0))).as("a request").doesNotThrowAnyException();
+        assertLedgerTimeIsRight(cluster);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-8, 8, 3600})
+    void soTheyDoIfTheWrongClocksMachineHasLostPower(int seconds) {
+        Cluster cluster = withTwoClocksApartBy(Duration.ofSeconds(seconds));
+        cluster.machine(1).losePower();
+        cluster.scheduler.runFor(Duration.ofSeconds(55));
+        restart(cluster, 1, List.of(0));
+        restart(cluster, 0, List.of(1));
+        assertLedgerTimeIsRight(cluster);
+    }
+
+    @Test
+    void aKnownErrorDecidesNothingOnceAClockHasBeenSet() {
+        Cluster cluster = withTwoClocksApartBy(Duration.ofSeconds(-8));
+        cluster.machine(0).kill();
+        cluster.machine(0).shiftClock(Duration.ofSeconds(2));
+        restartBothAroundAnOutage(cluster);
+        assertThatThrownBy(() -> call(cluster, gateway -> gateway.tick(0))).isInstanceOf(Unavailable.class);
+        assertThat(cluster.running()).allMatch(node -> node.node().cluster().gossip().isTied());
     }
 
     @Test
@@ -85,6 +106,7 @@ final class TwoClocksTest extends LedgerTimeScript {
         cluster.scheduler.runFor(Duration.ofSeconds(10));
         cluster.machine(2).kill();
         cluster.scheduler.runFor(Duration.ofSeconds(35));
+        forgetClockError(cluster, 1);
         restartBothAroundAnOutage(cluster);
         assertThat(cluster.leadersOf(0)).isNotEmpty();
         assertThatThrownBy(() -> call(cluster, gateway -> gateway.tick(0))).isInstanceOf(Unavailable.class);
