@@ -11,12 +11,9 @@ That is no guess: two clocks agree, as they must at any start. A clock that has 
 
 Keeping the agreed time by the monotonic clock was weighed. It would not outlive a reboot, and after a long stop its drift would have turned a 503 into a guess.
 
-At first every change of the error was written. That is of no use during a slew, and the writes shifted the schedule of `aLeadersClockThatIsSlewed…` so that its leader handed over. The simulator's timers do not drift
-with a machine's clock, so a fast one looks starved. That test is therefore close to its limit.
-
 **Test.** `TwoClocksTest.twoNodesThatHaveBothRestartedServeThoughTheirClocksDiffer`, `soTheyDoIfTheWrongClocksMachineHasLostPower` and `aKnownErrorDecidesNothingOnceAClockHasBeenSet`.
 
-Three tests demanded the 503 in the very history that the first of those forbids it: `ifNothingShowsWhichClockIsRight…`, `aClockThatIsOnlySecondsBehind…` and `aFastClockDoesNotWin…`. Their premise is that nothing shows which clock is right. So they now delete the file
+Three tests demanded the 503 in the very history that the first of those forbids it: `ifNothingShowsWhichClockIsRight…`, `aClockThatIsOnlySecondsBehind…` and `aFastClockDoesNotWin…`. Their premise is that nothing shows which clock is right. A fourth, `LedgerTimeTest.aStopIsNotTakenForProof…`, needs the tie too. So they now delete the file
 before the restarts. Their histories and assertions are otherwise unchanged.
 
 **Cost.** A small file is written once a wrong clock's error has held for ten seconds. A clock that goes wrong while its node is down still gives 503 if the other restarts too. One that is behind by less than the stop looks exactly like a shorter stop with the other ahead.

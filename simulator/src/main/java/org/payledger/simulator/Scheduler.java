@@ -13,14 +13,17 @@ import org.payledger.runtime.Loop;
 /** Simulated time, and the events that are to come. */
 public final class Scheduler {
     private static final class Event implements Comparable<Event>, Loop.Timer {
-        final long nanos;
         final long serial;
+        /** The machine by whose monotonic clock it falls due, or null for the true time. */
+        final @Nullable Machine timedBy;
+        long nanos;
         @Nullable
         Runnable task;
 
-        Event(long nanos, long serial, Runnable task) {
+        Event(long nanos, long serial, @Nullable Machine timedBy, Runnable task) {
             this.nanos = nanos;
             this.serial = serial;
+            this.timedBy = timedBy;
             this.task = task;
         }
 
@@ -68,9 +71,21 @@ public final class Scheduler {
     }
 
     public Loop.Timer after(long delayNanos, Runnable task) {
-        var event = new Event(nowNanos + Math.clamp(delayNanos, 0, Long.MAX_VALUE / 4), serial++, task);
+        return after(delayNanos, null, task);
+    }
+
+    Loop.Timer after(long delayNanos, @Nullable Machine timedBy, Runnable task) {
+        var event = new Event(nowNanos + Math.clamp(delayNanos, 0, Long.MAX_VALUE / 4), serial++, timedBy, task);
         events.add(event);
         return event;
+    }
+
+    /** Brings a machine's timers forward by what its monotonic clock has gained. */
+    void hasten(Machine machine, long gainNanos) {
+        List<Event> timers = events.stream().filter(event -> machine.equals(event.timedBy)).toList();
+        events.removeIf(event -> machine.equals(event.timedBy));
+        timers.forEach(timer -> timer.nanos = Math.max(nowNanos, timer.nanos - gainNanos));
+        events.addAll(timers);
     }
 
     public Loop.Timer after(Duration delay, Runnable task) {
