@@ -65,7 +65,8 @@ final class FinalizedSales {
         var terms = new Views.PayoutTerms(PayoutTerms.MOST_DAYS, 0, 0);
         CompletableFuture
                 .allOf(CUSTOMERS.stream()
-                        .map(id -> callers.ask(new Operation.Pay("{" + id + "}sale", id, MERCHANT, 100, 0, "EUR", null)))
+                        .map(id -> callers
+                                .ask(new Operation.Pay("{" + id + "}sale", id, MERCHANT, 100, 0, "EUR", null)))
                         .toArray(CompletableFuture<?>[]::new))
                 .thenCompose(_ -> callers.ask(new Operation.SetTerms("terms of " + MERCHANT, MERCHANT, terms)))
                 .thenCompose(_ -> callers.ask(new Operation.ReadPayable(MERCHANT))).thenAccept(reply -> {

@@ -55,13 +55,16 @@ final class InterruptedBatches {
         List<Transfer> started() {
             List<JsonNode> results = results();
             return IntStream.range(0, transfers.size())
-                    .filter(item -> results.isEmpty() || (statusOf(results.get(item)) != 401 && !metAStop(results.get(item))))
+                    .filter(item -> results.isEmpty()
+                            || (statusOf(results.get(item)) != 401 && !metAStop(results.get(item))))
                     .mapToObj(transfers::get).toList();
         }
 
         List<JsonNode> results() {
             Reply reply = answer.getNow(Reply.none("the node died"));
-            return reply.succeeded() ? JSON.readTree(reply.body()).required("results").valueStream().toList() : List.of();
+            return reply.succeeded()
+                    ? JSON.readTree(reply.body()).required("results").valueStream().toList()
+                    : List.of();
         }
     }
 
@@ -121,7 +124,8 @@ final class InterruptedBatches {
                 "A batch has made what it says", () -> paid + " against " + made);
         if (results.stream().anyMatch(item -> statusOf(item) == 401))
             cluster.diary.reached.add(Rare.REVOCATION_DURING_A_BATCH);
-        if (results.stream().anyMatch(InterruptedBatches::metAStop)) cluster.diary.reached.add(Rare.STOP_DURING_A_BATCH);
+        if (results.stream().anyMatch(InterruptedBatches::metAStop))
+            cluster.diary.reached.add(Rare.STOP_DURING_A_BATCH);
     }
 
     private static int statusOf(JsonNode result) {

@@ -68,7 +68,8 @@ final class Midnight {
             for (Views.Transaction record : history.feed().stream().flatMap(List::stream).toList()) {
                 long amount = record.entries().stream().filter(entry -> entry.account().equals(merchant))
                         .mapToLong(Views.Entry::amount).sum();
-                if (amount > 0) salesByDay.merge(PayoutTerms.dayOf(GatewayViews.micros(record.time())), amount, Long::sum);
+                if (amount > 0)
+                    salesByDay.merge(PayoutTerms.dayOf(GatewayViews.micros(record.time())), amount, Long::sum);
                 else if (record.id().equals(payouts.get(merchant))) paidOut = -amount;
             }
             long rest = paidOut;
