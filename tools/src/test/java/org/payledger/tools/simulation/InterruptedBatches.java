@@ -149,7 +149,7 @@ final class InterruptedBatches {
 
     /** The largest outlast a revocation, which waits for the nodes' leases. */
     private Batch send(NodeProcess node, String secret) {
-        long amount = batches.size() + 1;
+        long amount = batches.size() + 1L;
         List<Transfer> transfers = IntStream.range(0, random.nextInt(100, 700))
                 .mapToObj(item -> new Transfer("batch " + amount + " " + item, "funding:USD", PAYEE, amount, "USD"))
                 .toList();
