@@ -145,14 +145,22 @@ final class SimulationTest {
         assertThat(results).allSatisfy(result -> assertThat(result.attempts()).isPositive());
     }
 
-    /** The first seed runs twice, since the HTTP server must not read a real clock. */
+    /** Which seeds reach each state changes with the code, so further seeds run until all have been reached. */
     @Test
     void keepsEveryPromiseThroughRevocationsGentleStopsMidnightAndFinalize() {
-        List<Run.Result> results = LongStream.of(0, 0, 4, 3).parallel()
-                .mapToObj(number -> Run.of(HttpCallers.FIRST_SEED + number)).toList();
-        assertThat(results.stream().flatMap(result -> result.reached().stream()))
-                .containsAll(EnumSet.range(Rare.PAYOUT_AT_MIDNIGHT, Rare.SALES_AFTER_FINALIZING));
-        assertThat(results.get(0)).isEqualTo(results.get(1));
+        Set<Rare> missing = EnumSet.range(Rare.PAYOUT_AT_MIDNIGHT, Rare.SALES_AFTER_FINALIZING);
+        for (long first = 0; first < 24 && !missing.isEmpty(); first += 4) {
+            LongStream.range(first, first + 4).parallel().mapToObj(number -> Run.of(HttpCallers.FIRST_SEED + number))
+                    .toList().forEach(result -> missing.removeAll(result.reached()));
+        }
+        assertThat(missing).isEmpty();
+    }
+
+    @Test
+    void aSeedWithHttpReplaysExactly() {
+        assertThat(
+                LongStream.of(0, 0).parallel().mapToObj(number -> Run.of(HttpCallers.FIRST_SEED + number)).distinct())
+                .hasSize(1);
     }
 
     @Test
