@@ -155,7 +155,7 @@ final class NeededShardsTest extends LedgerScript {
         assertThatCode(() -> balance(shop)).as("the balance").doesNotThrowAnyException();
     }
 
-    /** So many such refunds at once take a call to every shard for each merchant. */
+    /** Borrowing without those shards would make {@link SplitAccountsTest#aRefundBorrowsNothingBecauseAShardIsDown} fail. */
     @Test
     @KnownIssue(symptom = "the refund.*Unavailable")
     void aPaidOutMerchantsRefundNeedsOnlyItsHome() {
@@ -165,6 +165,22 @@ final class NeededShardsTest extends LedgerScript {
         leaveOnly(0, 2);
         assertThatCode(() -> notify(payment, Fact.Type.REFUND_SUCCEEDED, "re", 100)).as("the refund")
                 .doesNotThrowAnyException();
+    }
+
+    @Test
+    void aDebtorsRefundNeedsOnlyItsHomeAndTheLoanIsRepaid() {
+        Recorded payment = applied(payment(ann, shop, 100, 0));
+        applied(transfer(shop, "funding:USD", 100));
+        notify(payment, Fact.Type.REFUND_SUCCEEDED, "first", 40);
+        applied(payment(customer(1, 150), shop, 150, 0));
+        leaveOnly(0, 2);
+        assertThat(notify(payment, Fact.Type.REFUND_SUCCEEDED, "second", 60)).isEqualTo(Delivery.APPLIED);
+
+        leaveOnly(0, 1, 2, 3);
+        assertThat(submit(keyOn(1), transfer(shop, "funding:USD", 51))).isInstanceOf(Outcome.Refused.class);
+        sweepAfter(1_000_000);
+        assertThat(balance(shop)).isEqualTo(50);
+        assertThat(balance("owed:" + shop)).isZero();
     }
 
     private Operation paymentBesideFees() {

@@ -10,6 +10,7 @@ import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.IfShort;
 import org.payledger.ledger.model.Leg;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Notice;
@@ -17,6 +18,8 @@ import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.PayoutTerms;
 import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.Split;
+import org.payledger.ledger.model.TransactionId;
 
 /** Payments, refunds, notices and payouts that race on a few split merchants and a fee account, all nearly empty. */
 final class Bazaar {
@@ -77,6 +80,27 @@ final class Bazaar {
         submit(new Operation.Transfer("fees:" + USD, "funding:" + USD, 5L * count, USD, Metadata.NONE), _ -> {});
         world.scheduler.runUntil(() -> cluster.unanswered == 0, 60_000_000);
         payments.forEach(payment -> submit(new Operation.Refund(payment.id(), "", 100, Metadata.NONE), _ -> {}));
+    }
+
+    /** Card payments that each name 64 of so many sellers, who are paid out. Then a refund of each is reported at once. */
+    void cartRush(World world, int carts, int sellers) {
+        Gateway gateway = world.newGateway();
+        List<String> ids = new ArrayList<>(IntStream.range(0, sellers).mapToObj(i -> "seller" + i).toList());
+        ids.forEach(id -> world.await(gateway.createAccount(new AccountDefinition(id, AccountKind.MERCHANT, USD, 0, 0))));
+        List<TransactionId> payments = new ArrayList<>();
+        for (int i = 0; i < carts; i++) {
+            Collections.shuffle(ids, random);
+            var sale = new Operation.Sale(ids.stream().limit(64).map(id -> new Split(id, 100, 0)).toList(), true, "acme",
+                    null, USD, Metadata.NONE);
+            payments.add(((Outcome.Applied<Recorded>) world.await(gateway.submit("cart" + i, sale))).value().id());
+            world.await(gateway.notify(payments.getLast(), new Fact(Fact.Type.PAYMENT_SUCCEEDED, "", 0)));
+        }
+        for (String id : ids) {
+            world.await(gateway.submit("out" + id,
+                    new Operation.Transfer(id, "funding:" + USD, 1L << 40, USD, Metadata.NONE, IfShort.MOVE_LESS)));
+        }
+        Notice refund = Notice.of(new Fact(Fact.Type.REFUND_SUCCEEDED, "re", 6400));
+        payments.forEach(payment -> cluster.call((any, wanted) -> any.notify(payment, refund, wanted), _ -> {}));
     }
 
     /** Many transactions that each debit three merchants, whose funds are enough for half of them. */

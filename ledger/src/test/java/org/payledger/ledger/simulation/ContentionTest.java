@@ -49,6 +49,14 @@ final class ContentionTest {
     }
 
     @Test
+    void refundsOfPaidOutCartsDoNotTakeEachOthersLoans() {
+        World world = new World(1, LedgerRules.defaults(1), 12, 0);
+        StarvedCluster cluster = new StarvedCluster(world, 1, 20, 20_000);
+        new Bazaar(world, cluster).cartRush(world, 500, 2000);
+        assertDrains(world, cluster, 15, 1000);
+    }
+
+    @Test
     void transactionsThatEachDebitThreeContendedAccountsAllFinish() {
         World world = new World(1, LedgerRules.defaults(1), 8, 0);
         StarvedCluster cluster = new StarvedCluster(world, 3, 100, 100_000);

@@ -104,7 +104,7 @@ public final class PrerequisiteFetcher {
         private final long since;
         private final BooleanSupplier wanted;
         private final Map<String, HomeView> gatheredFor = new HashMap<>();
-        private final Set<String> gatheredTwice = new HashSet<>();
+        private final Set<String> exhausted = new HashSet<>();
         private final Map<String, FirstSweep> firstSweeps = new HashMap<>();
 
         Errand(long since, BooleanSupplier wanted) {
@@ -186,7 +186,10 @@ public final class PrerequisiteFetcher {
 
         private CompletableFuture<List<Evidence>> gather(Need need, HomeView home, @Nullable Exact doubtedAtHome) {
             HomeView before = gatheredFor.put(home.id(), home);
-            if (before != null) gatheredTwice.add(home.id());
+            // In a debtor, a gather would mostly take back what has been lent for rivals. Any other rights go to repay the debt.
+            boolean isDebtor = need.forced() && home.home().debt().signum() > 0;
+            if (before != null || isDebtor) exhausted.add(home.id());
+            if (isDebtor) return completedFuture(leaveToBorrow(need));
             Long upTo = need.upTo();
             return (upTo == null ? gathers.gather(need, home, before, since) : gathers.sweep(need, upTo, home, since))
                     .thenApply(gathered -> {
@@ -220,7 +223,7 @@ public final class PrerequisiteFetcher {
          * could keep one each for ever.
          */
         private List<Evidence> leaveToBorrow(Need need) {
-            return need.forced() && gatheredTwice.contains(need.account())
+            return need.forced() && exhausted.contains(need.account())
                     ? List.of(new Evidence.Exhausted(need.account()))
                     : List.of();
         }
