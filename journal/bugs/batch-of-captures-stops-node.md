@@ -18,5 +18,4 @@ cart's refund too. Adding captures to the list would have left the next such rou
 The tester of this fix, a model, found that a dead shard's captures then filled the 64 places again and again, so that the other shards' waited for many deadlines. Voids had always done so.
 Once a shard has let one item's frame expire, the batch now refuses its later items that need that shard (`SilentShardTest`). Refusing after any 503 was rejected, since one hold in doubt would fail its neighbours.
 
-**Still open:** a shard that is slow, and not silent. With 400 ms for each fsync, 995 captures took 10.2 s where 0.6.0 took 2.1 s (`SilentShardTest.aBatchOfSmallCapturesTakesFewRoundTrips`, expected to fail). Letting
-more run once the first answers were small would bring the crash back for a batch whose later ones are large. The cure is for a shard to leave out of a frame's reply the records that do not fit.
+That left [a batch that is slow beside a slow shard](batch-of-captures-takes-16-round-trips.md).

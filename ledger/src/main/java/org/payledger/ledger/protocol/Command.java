@@ -25,7 +25,7 @@ public sealed interface Command {
     /** Step 1, on the key's shard. With an operation, it also tries step 2 if the reservation names this shard. */
     @Tag(1)
     record ReserveKey(KeyHash key, Digest fingerprint, int shard, @Nullable Operation operation,
-            @Since(Actor.SINCE) @Nullable Actor actor) implements Command {
+            @Since(Actor.SINCE) @Nullable Actor actor) implements Command, Keyed {
         public ReserveKey(KeyHash key, Digest fingerprint, int shard, @Nullable Operation operation) {
             this(key, fingerprint, shard, operation, null);
         }
@@ -34,11 +34,21 @@ public sealed interface Command {
     /** Step 2, on the shard that the reservation names. Only old logs have {@code early} facts, once parked under the key. */
     @Tag(2)
     record Execute(KeyHash key, long reservationTime, Operation operation, List<Fact> early,
-            List<Evidence> evidence, @Since(Actor.SINCE) @Nullable Actor actor) implements Command {
+            List<Evidence> evidence, @Since(Actor.SINCE) @Nullable Actor actor) implements Command, Keyed {
         public Execute(KeyHash key, long reservationTime, Operation operation, List<Fact> early,
                 List<Evidence> evidence) {
             this(key, reservationTime, operation, early, evidence, null);
         }
+    }
+
+    /** The two steps of a keyed request. */
+    sealed interface Keyed {}
+
+    /** Is applied just as its command is, but a reply with a larger record than this becomes a {@link Reply.Omitted}. */
+    @Tag(62)
+    @Since(9)
+    record Brief(Keyed command) implements Command {
+        public static final int MOST_BYTES = 512;
     }
 
     @Tag(3)

@@ -91,6 +91,11 @@ public sealed interface Reply {
     @Tag(8)
     record Posted(Recorded recorded, boolean replayed) implements Reply {}
 
+    /** Stands for a {@link Posted} of this size, which is too large for a {@link Command.Brief}. A replay brings it. */
+    @Tag(62)
+    @Since(9)
+    record Omitted(int bytes, boolean replayed) implements Reply {}
+
     /** Never sent: a shard's own word for a {@link Posted} or {@link Found} whose transaction it has yet to read. */
     @Tag(31)
     record Located(long position, boolean replayed) implements Reply {}

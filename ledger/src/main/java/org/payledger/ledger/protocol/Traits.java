@@ -22,7 +22,7 @@ public final class Traits {
         return switch (command) {
             case Command.ReserveKey _,Command.Execute _,Command.Renew _,Command.Redirect _,Command.Create _ -> true;
             case Command.Deliver _,Command.DeliverByKey _,Command.Notify _,Command.NotifyKey _ -> true;
-            case Command.DeliverAll _ -> true;
+            case Command.DeliverAll _,Command.Brief _ -> true;
             case Command.CheckKey _,Command.SettleKey _,Command.ReviewParked _ -> true;
             case Command.FileCharge file -> !file.notices().isEmpty();
             // A revocation cannot wait, so an act is logged with the clocks' date.

@@ -111,6 +111,7 @@ final class Commands {
         if (awaitsDate() && Traits.waitsForDate(command)) return DATE_UNCONFIRMED;
         return switch (command) {
             case Command.ReserveKey _,Command.Execute _ -> apply(KeyedCommand.of(command));
+            case Command.Brief brief -> apply((Command) brief.command());
             case Command.Renew renew -> state.keyed.renew(renew);
             case Command.Redirect redirect -> state.keyed.redirect(redirect);
             case Command.Deliver(TransactionId payment, Notice notice, List<Evidence> evidence) ->

@@ -2,6 +2,7 @@ package org.payledger.ledger.shard;
 
 import org.payledger.codec.Codec;
 import org.payledger.codec.Encoder;
+import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.accounts.Holds;
@@ -49,7 +50,22 @@ final class Replies {
         return out;
     }
 
-    void addToCommand(Reply reply) {
+    /** @param isBrief whether the command came in a {@link Command.Brief} */
+    void addToCommand(Reply reply, boolean isBrief) {
+        int start = out.size();
+        addToCommand(reply);
+        int bytes = out.size() - start;
+        if (!isBrief || bytes <= Command.Brief.MOST_BYTES) return;
+        if (reply instanceof Reply.Located located) omit(start, new Reply.Omitted(bytes, located.replayed()));
+        if (reply instanceof Reply.Posted posted) omit(start, new Reply.Omitted(bytes, posted.replayed()));
+    }
+
+    private void omit(int start, Reply.Omitted omitted) {
+        out.truncate(start);
+        Frames.REPLIES.write(out, omitted);
+    }
+
+    private void addToCommand(Reply reply) {
         if (reply instanceof Reply.Paid(long position, long time)) {
             out.writeByte(PAID);
             out.writeLong(position);

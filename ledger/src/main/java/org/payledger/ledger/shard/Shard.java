@@ -16,6 +16,7 @@ import org.payledger.ledger.protocol.Gap;
 import org.payledger.ledger.protocol.Milestones;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.protocol.flat.FrameCheck;
+import org.payledger.ledger.protocol.flat.KeyedCommand;
 import org.payledger.ledger.shard.accounts.Account;
 import org.payledger.ledger.shard.accounts.Recount;
 import org.payledger.ledger.shard.accounts.ReplacedRows;
@@ -177,9 +178,10 @@ public final class Shard {
         if (reply) replies.start();
         while (in.hasMore()) {
             long position = state.journal.lastPosition();
+            boolean isBrief = KeyedCommand.skipBrief(in);
             Reply answer = resends.next(replyHash.add(commands.applyNext(in), state.store));
             if (answer instanceof Reply.Refused || state.journal.lastPosition() != position) outcomes++;
-            if (reply && !replies.isFull()) replies.addToCommand(answer);
+            if (reply && !replies.isFull()) replies.addToCommand(answer, isBrief);
             state.book.saveIfFull();
         }
         return reply ? replies.finish() : NO_REPLY;

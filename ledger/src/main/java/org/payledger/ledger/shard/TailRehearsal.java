@@ -16,6 +16,7 @@ import org.payledger.ledger.protocol.KeyReservation;
 import org.payledger.ledger.protocol.Milestones;
 import org.payledger.ledger.protocol.NewRow;
 import org.payledger.ledger.protocol.Tail;
+import org.payledger.ledger.protocol.flat.KeyedCommand;
 import org.payledger.ledger.shard.keys.KeyResult;
 import org.payledger.ledger.shard.keys.Resends;
 import org.payledger.ledger.shard.recovery.RivalResults;
@@ -112,6 +113,7 @@ public final class TailRehearsal {
             Decoder in = frame.restart();
             Frames.open(in);
             while (in.hasMore()) {
+                KeyedCommand.skipBrief(in);
                 switch (Frames.COMMANDS.read(in)) {
                     case Command.ReserveKey reservation -> attempts.add(new Attempt(reservation.key(), 0));
                     case Command.Execute execute -> attempts.add(new Attempt(execute.key(), execute.reservationTime()));

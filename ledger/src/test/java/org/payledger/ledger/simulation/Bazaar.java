@@ -86,11 +86,13 @@ final class Bazaar {
     void cartRush(World world, int carts, int sellers) {
         Gateway gateway = world.newGateway();
         List<String> ids = new ArrayList<>(IntStream.range(0, sellers).mapToObj(i -> "seller" + i).toList());
-        ids.forEach(id -> world.await(gateway.createAccount(new AccountDefinition(id, AccountKind.MERCHANT, USD, 0, 0))));
+        ids.forEach(
+                id -> world.await(gateway.createAccount(new AccountDefinition(id, AccountKind.MERCHANT, USD, 0, 0))));
         List<TransactionId> payments = new ArrayList<>();
         for (int i = 0; i < carts; i++) {
             Collections.shuffle(ids, random);
-            var sale = new Operation.Sale(ids.stream().limit(64).map(id -> new Split(id, 100, 0)).toList(), true, "acme",
+            var sale = new Operation.Sale(ids.stream().limit(64).map(id -> new Split(id, 100, 0)).toList(), true,
+                    "acme",
                     null, USD, Metadata.NONE);
             payments.add(((Outcome.Applied<Recorded>) world.await(gateway.submit("cart" + i, sale))).value().id());
             world.await(gateway.notify(payments.getLast(), new Fact(Fact.Type.PAYMENT_SUCCEEDED, "", 0)));

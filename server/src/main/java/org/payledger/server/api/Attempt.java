@@ -7,12 +7,19 @@ import org.payledger.ledger.model.Ids;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 
-/**
- * One keyed operation, single or batched, until it has its answer.
- *
- * @param traffic where it is counted, if it makes a payment
- */
-record Attempt(Answers answers, int item, @Nullable Traffic traffic) implements Submitter {
+/** One keyed operation, single or batched, until it has its answer. */
+class Attempt implements Submitter {
+    private final Answers answers;
+    private final int item;
+    private final @Nullable Traffic traffic;
+
+    /** @param traffic where it is counted, if it makes a payment */
+    Attempt(Answers answers, int item, @Nullable Traffic traffic) {
+        this.answers = answers;
+        this.item = item;
+        this.traffic = traffic;
+    }
+
     @Override
     public boolean isWaiting() {
         return answers.request.wanted();

@@ -39,6 +39,7 @@ final class Batch extends Answers {
     private long[] placedNanos = {};
     private @Nullable Answer[] answers = {};
     private int missing;
+    private int echoCount;
     private int lastEcho = -1;
     /** How many answers are in the parts that have been made. */
     private int sent;
@@ -80,23 +81,37 @@ final class Batch extends Answers {
 
     @Override
     void set(int item, Answer answer) {
-        answers[item] = echoes.isRunning(item) ? echoes.finish(item, answer) : answer;
+        answers[item] = echoes.finish(item, answer);
         missing--;
-        if (share != null && placed.get(item)) {
-            placed.clear(item);
-            share.itemFinished(placedNanos[item]);
-        }
-        if (going) goOn();
+        leavePlace(item);
     }
 
     @Override
     void startEcho(int item, Runnable start) {
-        if (echoes.waiting() < Echoes.MOST_RUNNING) request.expectRecords(1);
-        echoes.add(item, () -> {
+        chargeEcho();
+        echoes.add(item, Echoes.USUAL_RECORD_BYTES, () -> {
             attempt(item, start);
             takePlace(item);
         });
         lastEcho = item;
+    }
+
+    void noteBrief(int item) {
+        chargeEcho();
+        echoes.noteBrief(item);
+    }
+
+    /** The item has been applied, so it must not get a {@link #refusal}. */
+    void fetchOmitted(int item, int recordBytes, Runnable fetch) {
+        echoes.add(item, recordBytes, () -> {
+            run(item, fetch);
+            takePlace(item);
+        });
+        leavePlace(item);
+    }
+
+    private void chargeEcho() {
+        if (echoCount++ < Echoes.USUAL_RECORDS) request.expectRecords(1);
     }
 
     private void startAll(Fields body, String field, Starter starter) {
@@ -147,11 +162,23 @@ final class Batch extends Answers {
         placedNanos[item] = share.itemStarted();
     }
 
+    private void leavePlace(int item) {
+        if (share != null && placed.get(item)) {
+            placed.clear(item);
+            share.itemFinished(placedNanos[item]);
+        }
+        if (going) goOn();
+    }
+
     private void attempt(int item, Runnable start) {
+        if (refusal == null) run(item, start);
+        else
+            set(item, refusal);
+    }
+
+    private void run(int item, Runnable start) {
         try {
-            if (refusal == null) start.run();
-            else
-                set(item, refusal);
+            start.run();
         } catch (RuntimeException failure) {
             set(item, Answer.of(failure));
         }

@@ -1,7 +1,10 @@
 package org.payledger.server.api;
 
-import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import org.payledger.server.http.Json;
@@ -9,23 +12,34 @@ import org.payledger.server.http.Response;
 
 /**
  * The items of a batch whose answers repeat a stored record, as a void repeats its hold's metadata. A thousand of those may
- * take hundreds of times the memory of the batch, so they start in order, as far as their answers fit in one part.
+ * take hundreds of times the memory of the batch, so those that may be large start in order, as far as their answers fit in one part.
+ * They wait for every {@link BriefAttempt}, since any of those may join them.
  */
 final class Echoes {
-    static final int MOST_RUNNING = 64;
+    /** How many records of an unknown size may be on their way at once. */
+    static final int USUAL_RECORDS = 64;
+    static final int USUAL_RECORD_BYTES = Response.PART_BYTES / USUAL_RECORDS;
     /** Until one has been answered, each is taken to be this large. */
     private static final int FIRST_GUESS_BYTES = 32 << 10;
 
-    private record Waiting(int item, Runnable start) {}
+    private record Waiting(int item, int recordBytes, Runnable start) {}
 
-    private final Queue<Waiting> waiting = new ArrayDeque<>();
-    private final BitSet running = new BitSet();
+    private final Queue<Waiting> waiting = new PriorityQueue<>(Comparator.comparingInt(Waiting::item));
+    private final BitSet brief = new BitSet();
+    /** The size of each running item's record. */
+    private final Map<Integer, Integer> running = new HashMap<>();
+    private long runningBytes;
     private int largestBytes;
     /** The size of the answers that have not been sent. */
     private long answeredBytes;
 
-    void add(int item, Runnable start) {
-        waiting.add(new Waiting(item, start));
+    void noteBrief(int item) {
+        brief.set(item);
+    }
+
+    void add(int item, int recordBytes, Runnable start) {
+        brief.clear(item);
+        waiting.add(new Waiting(item, recordBytes, start));
     }
 
     int waiting() {
@@ -37,25 +51,25 @@ final class Echoes {
         return waiting.isEmpty() ? otherwise : waiting.element().item;
     }
 
-    boolean isRunning(int item) {
-        return running.get(item);
-    }
-
     /** Returns false if one that would fit found no place. */
     boolean startThoseThatFit(BooleanSupplier hasPlace) {
-        while (!waiting.isEmpty() && hasRoom()) {
+        while (brief.isEmpty() && !waiting.isEmpty() && hasRoom(waiting.element())) {
             if (!hasPlace.getAsBoolean()) return false;
             Waiting next = waiting.remove();
-            running.set(next.item);
+            running.put(next.item, next.recordBytes);
+            runningBytes += next.recordBytes;
             next.start.run();
         }
         return true;
     }
 
-    /** Returns the answer as text, whose size is known and which lets go of the record. */
+    /** Takes any item's answer. A running one's comes back as text, whose size is known and which lets go of the record. */
     Answer finish(int item, Answer answer) {
+        brief.clear(item);
+        Integer recordBytes = running.isEmpty() ? null : running.remove(item);
+        if (recordBytes == null) return answer;
+        runningBytes -= recordBytes;
         byte[] text = Json.bytes(answer.body());
-        running.clear(item);
         largestBytes = Math.max(largestBytes, text.length);
         answeredBytes += text.length;
         return new Answer(answer.status(), answer.replayed(), answer.isRecordedRefusal(), json -> json.written(text));
@@ -66,10 +80,11 @@ final class Echoes {
         answeredBytes = 0;
     }
 
-    private boolean hasRoom() {
-        int count = running.cardinality();
+    private boolean hasRoom(Waiting next) {
+        int count = running.size();
         long expected = (count + 1L) * (largestBytes == 0 ? FIRST_GUESS_BYTES : largestBytes);
         return (count == 0 && answeredBytes == 0)
-                || (count < MOST_RUNNING && answeredBytes + expected <= Response.PART_BYTES);
+                || (runningBytes + next.recordBytes <= Response.PART_BYTES
+                        && answeredBytes + expected <= Response.PART_BYTES);
     }
 }

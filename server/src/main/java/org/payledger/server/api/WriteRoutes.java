@@ -1,6 +1,7 @@
 package org.payledger.server.api;
 
 import java.util.List;
+import java.util.function.Consumer;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.calls.Calls;
 import org.payledger.ledger.gateway.operations.KeyedRequests;
@@ -119,20 +120,24 @@ final class WriteRoutes {
         Operation operation = WriteRights.allowed(answers.request, kind.read(body, id, gateway.ids()));
         gateway.requireSwitchedOn(Operation.class, operation);
         if (kind == Operations.PAYMENT) answers.timed = traffic;
-        Submitter attempt = new Attempt(answers, item,
-                kind == Operations.PAYMENT || kind == Operations.CAPTURE ? traffic : null);
+        Traffic counted = kind == Operations.PAYMENT || kind == Operations.CAPTURE ? traffic : null;
         TransactionId subject = operation.subject();
         if (subject == null) {
             requireNoSilence(answers, key, operation);
-            submit(gateway, key, operation, attempt);
+            submit(gateway, key, operation, new Attempt(answers, item, counted));
             return;
         }
         List<Operation> forms = ForeignIds.formsOf(operation, kind.subjectOf(body, id), kind.subjectOf(body, spelt));
         // Whatever names an earlier transaction may bring its metadata or its entries back.
-        answers.startEcho(item, () -> {
+        Consumer<Submitter> submit = attempt -> {
             requireNoSilence(answers, key, operation);
             submitAny(gateway, key, forms, attempt);
-        });
+        };
+        if (answers instanceof Batch batch && forms.size() == 1 && gateway.clusterVersion() >= Gateway.VERSION_9) {
+            BriefAttempt.start(batch, item, counted, submit);
+        } else {
+            answers.startEcho(item, () -> submit.accept(new Attempt(answers, item, counted)));
+        }
     }
 
     /** An operation needs its key's shard, and that of its subject or its payer. */

@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -17,6 +19,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.protocol.Frames;
 import org.payledger.server.http.Json;
 import org.payledger.server.http.Wire;
@@ -77,10 +81,46 @@ class LongAnswersTest {
         return list.required("data").valueStream().map(row -> row.required("id").asString()).toList();
     }
 
+    private List<String> placeHolds(int count, IntFunction<String> metadata) {
+        return IntStream.range(0, count).mapToObj(i -> write("/v1/holds", "h" + i,
+                "{'customer':'c','merchant':'m','amount':1,'currency':'USD'," + metadata.apply(i) + "}", "id"))
+                .toList();
+    }
+
+    private static String voids(List<String> holds) {
+        return json(holds.stream().map(id -> "{'path':'/v1/holds/" + id + "/void','key':'v" + id + "','body':{}}")
+                .collect(Collectors.joining(",", "{'requests':[", "]}")));
+    }
+
+    /** The first are as long in JSON as a record can be that its shard does not omit. */
     @Test
-    void aBatchOfVoidsIsAnsweredWholeAndInOrderThoughFewAreHeldAtOnce() {
-        List<String> holds = IntStream.range(0, COUNT).mapToObj(i -> write("/v1/holds", "h" + i,
-                "{'customer':'c','merchant':'m','amount':1,'currency':'USD'," + METADATA + "}", "id")).toList();
+    void largeRecordsAfterManySmallOnesComeAFewAtATime() {
+        List<String> holds = placeHolds(1000,
+                i -> i < 800 || i % 2 == 0 ? "'metadata':{'f':'" + "\\u0001".repeat(420) + "'}" : METADATA);
+        ledger.takeLargestReply();
+        List<JsonNode> results = wire.call("POST", "/v1/batch", voids(holds), bearer(ROOT_KEY)).json()
+                .required("results").valueStream().toList();
+        assertThat(results).noneMatch(result -> result.path("replayed").asBoolean())
+                .map(result -> result.at("/body/id").asString()).isEqualTo(holds);
+        assertThat(ledger.takeLargestReply()).isLessThan(PAGE_AND_RECORD_BYTES);
+    }
+
+    @Test
+    void recordsOfAKilobyteTakeFewRoundTrips() {
+        String text = "x".repeat(500);
+        List<String> holds = placeHolds(900, _ -> "'metadata':{'a':'" + text + "','b':'" + text + "'}");
+        AtomicInteger frames = new AtomicInteger();
+        ledger.beforeEachWrite(frames::incrementAndGet);
+        assertThat(wire.call("POST", "/v1/batch", voids(holds), bearer(ROOT_KEY)).json().required("results"))
+                .hasSize(900).allMatch(result -> result.at("/body/metadata").size() == 2);
+        assertThat(frames).hasValueBetween(2, 12);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {8, 9})
+    void aBatchOfVoidsIsAnsweredWholeAndInOrderThoughFewAreHeldAtOnce(int version) {
+        ledger.announce(version);
+        List<String> holds = placeHolds(COUNT, _ -> METADATA);
         String batch = json(
                 holds.stream().map(id -> "{'path':'/v1/holds/" + id + "/void','key':'v" + id + "','body':{}}")
                         .collect(Collectors.joining(",", "{'requests':[",

@@ -11,7 +11,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.payledger.testkit.KnownIssue;
 import tools.jackson.databind.JsonNode;
 
 class SilentShardTest {
@@ -83,9 +82,8 @@ class SilentShardTest {
                 .map(result -> result.required("status").asInt()).toList();
     }
 
-    /** A slow shard holds the others' captures up for each of them. */
+    /** A slow shard would hold the others' captures up for each of them. */
     @Test
-    @KnownIssue(symptom = "the statuses.* unexpected: \\[503]")
     void aBatchOfSmallCapturesTakesFewRoundTrips(@TempDir Path directory) {
         var ledger = new MemoryLedger(1);
         try (TestNode node = new TestNode(ledger, directory).withAccounts()) {

@@ -42,7 +42,6 @@ import org.payledger.ledger.protocol.Evidence;
 import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
-import org.payledger.ledger.protocol.UncheckedStop;
 import org.payledger.ledger.protocol.flat.CommandWriter;
 import org.payledger.ledger.protocol.flat.ReplyReader;
 
@@ -104,6 +103,7 @@ public final class KeyedRequests {
         private final long keyLow;
         private final byte[] encoded;
         private final Submitter submitter;
+        private final boolean isBrief;
         /** A chain of the retries that have joined it, the latest first. */
         private @Nullable Submission retries;
         private @Nullable Invitation invitation;
@@ -124,6 +124,7 @@ public final class KeyedRequests {
             keyLow = key.digest().low();
             this.encoded = encoded;
             this.submitter = submitter;
+            isBrief = submitter instanceof Submitter.Brief;
         }
 
         int place() {
@@ -131,7 +132,8 @@ public final class KeyedRequests {
         }
 
         boolean repeatedBy(Submission other) {
-            return keyHigh == other.keyHigh && keyLow == other.keyLow && Arrays.equals(encoded, other.encoded);
+            return keyHigh == other.keyHigh && keyLow == other.keyLow && Arrays.equals(encoded, other.encoded)
+                    && isBrief == other.isBrief;
         }
 
         /** Reserves the key only once both shards have room, so that the second step is never refused. */
@@ -170,11 +172,21 @@ public final class KeyedRequests {
             since = calls.clock();
             boolean withOperation = executor == shard;
             Calls.Outbox outbox = calls.outbox(shard, ShardPort.Access.START);
-            CommandWriter.reserve(outbox.frame(), slot, keyHigh, keyLow, fingerprint.high(), fingerprint.low(),
+            CommandWriter.reserve(frameOf(outbox), slot, keyHigh, keyLow, fingerprint.high(), fingerprint.low(),
                     executor,
                     encoded, 0, withOperation ? encoded.length : 0, withOperation ? submitter.actor() : Actor.NONE);
             outbox.await(this);
             invitation = invitations.consider(operation, executor);
+        }
+
+        private Encoder frameOf(Calls.Outbox outbox) {
+            Encoder frame = outbox.frame();
+            if (isBrief) CommandWriter.brief(frame);
+            return frame;
+        }
+
+        private <C extends Command & Command.Keyed> Command asSent(C command) {
+            return isBrief ? new Command.Brief(command) : command;
         }
 
         @Override
@@ -192,14 +204,25 @@ public final class KeyedRequests {
                 time = reply.time();
                 shard = reply.shard();
                 Calls.Outbox outbox = calls.outbox(shard, ShardPort.Access.FINISH);
-                CommandWriter.execute(outbox.frame(), slot, keyHigh, keyLow, time, encoded, 0, encoded.length,
+                CommandWriter.execute(frameOf(outbox), slot, keyHigh, keyLow, time, encoded, 0, encoded.length,
                         List.of(), submitter.actor());
                 outbox.await(this);
             } else {
                 completedFuture(reply.reply()).thenCompose(reserved ? this::afterExecute : this::afterReservation)
-                        .thenApply(KeyedRequests::outcome).thenApply(this::unlessContradicted)
-                        .thenCompose(this::unlessAmended).whenComplete(this::end);
+                        .whenComplete(this::conclude);
             }
+        }
+
+        private void conclude(Reply last, @Nullable Throwable failure) {
+            if (last instanceof Reply.Omitted(int bytes, boolean replayed)) {
+                close();
+                for (Submission each = this; each != null; each = each.retries)
+                    ((Submitter.Brief) each.submitter).omitted(bytes, replayed || !equals(each));
+                return;
+            }
+            (failure == null ? completedFuture(last) : CompletableFuture.<Reply>failedFuture(failure))
+                    .thenApply(Outcomes::of).thenApply(this::unlessContradicted).thenCompose(this::unlessAmended)
+                    .whenComplete(this::end);
         }
 
         @Override
@@ -316,8 +339,8 @@ public final class KeyedRequests {
 
         private CompletableFuture<Reply> reserveAgainAt(int owner) {
             executor = executor(operation(), owner);
-            return calls.startAdmitted(owner, reservationAt(executor, executor == owner))
-                    .thenApply(reply -> inFull(reply, owner, key(), operation()));
+            return calls.startAdmitted(owner, asSent(reservationAt(executor, executor == owner)))
+                    .thenApply(reply -> Outcomes.inFull(reply, owner, key(), operation()));
         }
 
         private CompletableFuture<Reply> afterExecute(Reply first) {
@@ -389,13 +412,12 @@ public final class KeyedRequests {
             return evidence -> calls.isOutdated(reservation.shard(), since)
                     ? failedFuture(Unavailable.ofOutdatedReservation())
                     : calls.write(reservation.shard(),
-                            new Command.Execute(key(), reservation.time(), what, List.of(),
-                                    withAmendment(what, evidence),
-                                    Actor.of(submitter.actor())))
+                            asSent(new Command.Execute(key(), reservation.time(), what, List.of(),
+                                    withAmendment(what, evidence), Actor.of(submitter.actor()))))
                             .thenApply(reply -> {
                                 if (reply instanceof Reply.Doubting)
                                     throw Unavailable.whileMending(reservation.shard());
-                                return inFull(reply, reservation.shard(), key(), what);
+                                return Outcomes.inFull(reply, reservation.shard(), key(), what);
                             });
         }
 
@@ -431,32 +453,6 @@ public final class KeyedRequests {
                     case Reply.Refused refused -> Optional.of(new Outcome.Refused<>(refused.refusal(), true));
                     default -> Optional.empty();
                 });
-    }
-
-    private static Outcome<Recorded> outcome(Reply reply) {
-        return switch (reply) {
-            case Reply.Posted(Recorded recorded, boolean replayed) -> new Outcome.Applied<>(recorded, replayed);
-            case Reply.Refused(Refusal refusal, boolean replayed) -> new Outcome.Refused<>(refusal, replayed);
-            case Reply.Lost _ -> throw Unavailable.ofLostId();
-            case Reply.PutOff putOff -> throw Unavailable.whileResending(putOff.withheld());
-            case Reply.ClocksUnchecked _ -> throw new Unavailable("only the clocks tell how long the hold's shard was"
-                    + " stopped; its capture waits until an operator has checked them and run " + UncheckedStop.CHECK,
-                    false);
-            case Reply.MayBeRelease _ -> throw new Unavailable("this may be Stripe's release of the uncaptured amount,"
-                    + " which must not be recorded; it waits for the charge's other events, or an edit of its metadata",
-                    false);
-            case Reply.Lapsed _ -> throw new Unavailable("the ledger's clock is jumping", false);
-            case Reply.Leapt _ -> throw new Unavailable(
-                    "the hold's expiry time may have passed during a stop or a jump of the clocks; the hold can still be voided",
-                    false);
-            default -> throw Unavailable.expiring();
-        };
-    }
-
-    private static Reply inFull(Reply reply, int shard, KeyHash key, Operation operation) {
-        return reply instanceof Reply.Paid paid
-                ? new Reply.Posted(paid.recorded(shard, key.prefix(), (Operation.Payment) operation), false)
-                : reply;
     }
 
     /** Any shard could execute an operation that has a payer. The payer's home is the one that needs no other's help. A card

@@ -24,4 +24,10 @@ public interface Submitter {
 
     /** The outcome is unknown. */
     void failed(Throwable failure);
+
+    /** One of so many that it has room only for a small record. It needs cluster version 9. */
+    interface Brief extends Submitter {
+        /** A fourth end: the operation has been applied, and its record takes so many bytes. A replay brings that. */
+        void omitted(int bytes, boolean replayed);
+    }
 }

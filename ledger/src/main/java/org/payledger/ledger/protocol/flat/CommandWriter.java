@@ -12,6 +12,7 @@ import org.payledger.ledger.protocol.Evidence;
 public final class CommandWriter {
     static final int RESERVE_KEY = Codec.tagOf(Command.ReserveKey.class);
     static final int EXECUTE = Codec.tagOf(Command.Execute.class);
+    static final int BRIEF = Codec.tagOf(Command.Brief.class);
     static final int PAYMENT = Codec.tagOf(Operation.Payment.class);
     /** Both keyed commands start with a record of their own, which is their key. */
     static final int KEYED_LEVEL = 1;
@@ -29,6 +30,11 @@ public final class CommandWriter {
         out.writeLong(fee);
         out.writeString(currency);
         Metadata.CODEC.write(out, metadata);
+    }
+
+    /** Makes a {@link Command.Brief} of the keyed command that is written next. */
+    public static void brief(Encoder out) {
+        out.writeByte(BRIEF);
     }
 
     /** Writes a {@link Command.ReserveKey}, with an operation that is already encoded, or with none if its length is 0. */

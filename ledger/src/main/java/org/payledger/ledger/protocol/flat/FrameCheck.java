@@ -75,6 +75,7 @@ public final class FrameCheck {
     private static void command(Command command) {
         switch (command) {
             case Command.ReserveKey _,Command.Execute _ -> keyed(KeyedCommand.of(command));
+            case Command.Brief brief -> command((Command) brief.command());
             case Command.Deliver deliver -> evidence(deliver.evidence());
             case Command.DeliverAll deliver -> evidence(deliver.evidence());
             case Command.FileCharge file -> require(file.expectedVersion() >= 0

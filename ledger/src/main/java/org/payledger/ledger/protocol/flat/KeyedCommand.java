@@ -49,6 +49,11 @@ public final class KeyedCommand {
         return keyed;
     }
 
+    /** Steps into the next command if it is a {@link Command.Brief}, so that one of these comes next. */
+    public static boolean skipBrief(Decoder in) {
+        return in.skipIf(CommandWriter.BRIEF);
+    }
+
     /** Reads the next command, if it is one of these. */
     public boolean read(Decoder in) {
         reservations = in.skipIf(CommandWriter.RESERVE_KEY);
