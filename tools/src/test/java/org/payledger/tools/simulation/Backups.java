@@ -124,8 +124,9 @@ final class Backups {
                         return directory;
                     });
             restored.bucket.store.objects.putAll(history.objects);
+            Duration elapsed = timeOfRestoring(point);
             for (int id : restored.ids()) {
-                restored.machine(id).shiftClock(Duration.ofNanos(cluster.scheduler.nowNanos()));
+                restored.machine(id).shiftClock(elapsed);
                 restored.start(id);
             }
             if (!cluster.lineages.parted().isEmpty() && !restored.await(restored::isMended, Duration.ofMinutes(1))) {
@@ -148,12 +149,19 @@ final class Backups {
                         success -> success.answered() < source.beganNanos
                                 && !cluster.lineages.mayHaveLost(Resending.shardOf(success.reply()), success.window()));
             }
-            boolean clocksWentBack = point.timeMicros() > ArchiveScript
-                    .micros(Machine.START.plusNanos(cluster.scheduler.nowNanos()));
+            boolean clocksWentBack = point.timeMicros() > ArchiveScript.micros(Machine.START.plus(elapsed));
             new Aftermath(restored, traffic.callers, cluster.stops.mayHaveHiddenAHoldsAge() || clocksWentBack)
                     .check(feed);
             return OptionalLong.empty();
         }
+    }
+
+    /** The present, less the days for which {@link KeyExpiry} has stopped the cluster since the point. No hold ends in those. */
+    private Duration timeOfRestoring(RestorePoint point) {
+        Duration now = Duration.ofNanos(cluster.scheduler.nowNanos());
+        boolean hasStoppedSince = point.timeMicros() < ArchiveScript
+                .micros(Machine.START.plus(now).minus(KeyExpiry.STOP));
+        return hasStoppedSince ? now.minus(KeyExpiry.STOP) : now;
     }
 
     private static Restoration withHistory(Source source, ObjectStore archive, Diary diary) {

@@ -9,9 +9,9 @@ import org.payledger.tools.chaos.history.Reply;
 record KeyExpiry(Cluster cluster, Callers callers, RandomGenerator random) {
     static final Duration WINDOW = Duration.ofMinutes(2);
     static final Duration RETENTION = Duration.ofMinutes(1);
+    static final Duration STOP = Duration.ofDays(2);
 
     private static final Duration STEP = Duration.ofSeconds(15);
-    private static final Duration STOP = Duration.ofDays(2);
     /** Time in which a shard has no leader ages no key. */
     private static final Duration ALLOWANCE = Duration.ofMinutes(1);
 
