@@ -6,7 +6,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import org.payledger.consensus.ReplicaStatus;
 import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.host.ShardHost;
 import org.payledger.simulator.SimulatedProcess;
 
 /**
@@ -118,15 +120,29 @@ final class Losses {
     /** Does what {@code status} asks, once the force requests have long waited beside two clocks between which nothing decides. */
     private void correctTiedClocks(long sinceNanos) {
         if (cluster.scheduler.nowNanos() - sinceNanos > Duration.ofSeconds(20).toNanos() && clocks.any(_ -> true)
-                && cluster.running().stream().anyMatch(this::isTrulyTied)) {
+                && cluster.running().stream().anyMatch(node -> isTrulyTied(node) || leadsATiedShard(node))) {
             clocks.putRight();
         }
     }
 
     /** Whether it reports a tie, and indeed has just one running neighbour, whose clock is over a second from its own. */
     private boolean isTrulyTied(NodeProcess node) {
-        List<Integer> others = node.map().neighboursOf(node.id).stream().filter(id -> cluster.up(id) != null).toList();
-        return node.node().cluster().gossip().isTied() && others.size() == 1
+        return node.node().cluster().gossip().isTied()
+                && differsFromTheOnlyOther(node, node.map().neighboursOf(node.id));
+    }
+
+    /** The same among the voters of a shard that it leads, which it can give no time. */
+    private boolean leadsATiedShard(NodeProcess node) {
+        return node.hosts().stream().filter(ShardHost::leads).anyMatch(host -> {
+            ReplicaStatus status = host.replica().status();
+            return differsFromTheOnlyOther(node, status.members()) && node.node().clock()
+                    .microsFor(node.map(), host.number(), status.members(), status.forcedQuorums() > 0).isEmpty();
+        });
+    }
+
+    private boolean differsFromTheOnlyOther(NodeProcess node, List<Integer> among) {
+        List<Integer> others = among.stream().filter(id -> id != node.id && cluster.up(id) != null).toList();
+        return others.size() == 1
                 && Math.abs(cluster.machine(others.getFirst()).wallMicros() - node.machine.wallMicros()) > 1_000_000;
     }
 

@@ -80,6 +80,7 @@ public record ClusterStatus(String version, int clusterVersion, int node, long m
         problems.addAll(CutLinks.problems(map, own.node(), byNode));
         ZoneSpread.problem(map).ifPresent(problems::add);
         if (clockMicros == NO_TIME) problems.addAll(differingClocks(reports));
+        else if (statuses == null) problems.addAll(tiedClocks(map, byNode));
         int[] slots = SlotMove.counts(map.slots(), map.placements().size());
         List<Shard> shards = IntStream.range(0, slots.length)
                 .mapToObj(shard -> shard(shard, map, slots[shard], byNode, problems)).toList();
@@ -151,6 +152,14 @@ public record ClusterStatus(String version, int clusterVersion, int node, long m
                 : Stream.of("Give every node.json the same stripe and healing sections. The nodes " + lacking
                         + " do not heal from all of the lists " + all
                         + ", so dropped events are not made up for while one of them leads shard 0.");
+    }
+
+    /** Only a shard's own nodes give it its time, so two of them can be tied though the cluster has more clocks. */
+    private static List<String> tiedClocks(ClusterMap map, Map<Integer, NodeReport> reports) {
+        return map.placements().stream()
+                .map(shard -> shard.members().stream().map(reports::get).filter(Objects::nonNull).toList())
+                .filter(running -> running.size() == 2).flatMap(pair -> differingClocks(pair).stream()).distinct()
+                .toList();
     }
 
     private static List<String> differingClocks(List<NodeReport> reports) {

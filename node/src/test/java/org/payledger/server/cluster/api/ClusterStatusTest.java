@@ -35,6 +35,16 @@ class ClusterStatusTest {
     }
 
     @Test
+    void namesTheLastTwoNodesOfAShardIfTheirClocksDifferWhileSomeShardCannotBeRead() {
+        var ahead = Clusters.report(1, 2_000_000, List.of(Clusters.replica(0, Phase.FOLLOWING, 5, null)));
+        String tie = "Node 0's clock is 2 s earlier than node 1's";
+        assertThat(ClusterStatus.of(MAP, LEADER, 0, List.of(LEADER, ahead), null).problems())
+                .filteredOn(problem -> problem.startsWith(tie)).hasSize(1);
+        assertThat(ClusterStatus.of(MAP, LEADER, 0, List.of(LEADER, ahead), List.of()).problems())
+                .noneMatch(problem -> problem.startsWith(tie));
+    }
+
+    @Test
     void aReplicaThatIsBehindOrMissingIsAProblem() {
         var behind = Clusters.report(2, 0, List.of(Clusters.replica(0, Phase.CATCHING_UP, 1, null)));
         assertThat(ClusterStatus.of(MAP, LEADER, 0, List.of(LEADER, SICK, behind), null).problems())
