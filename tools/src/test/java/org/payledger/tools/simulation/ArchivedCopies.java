@@ -77,7 +77,7 @@ final class ArchivedCopies {
                 }
                 if (answer.stage() == CopyRequest.Stage.UNDECIDED && termsFor(shard).preference() == null) {
                     terms.put(shard, Cluster.naming(cluster.map(),
-                            cluster.lineages.isOfTheLatest(copy) || furthest(shard)
+                            cluster.lineages.isOfTheLatest(copy) || outlastsADamagedLog(copy) || furthest(shard)
                                     .filter(extent -> cluster.lineages.wasGivenUp(shard, extent.stretch().lineageId()))
                                     .isPresent()
                                             ? ArchiveTerms.Preference.REPLICA
@@ -116,6 +116,17 @@ final class ArchivedCopies {
     boolean explains(Holder copy, String refusal, long givenNanos) {
         if (refusal.contains("still gets uploads")) return hasHadAnUpload(copy.shard(), givenNanos);
         return namesAFault(refusal) || !isHeldBy(copy);
+    }
+
+    /** Whether the seed has damaged the log of a copy's own lineage, and the copy has more than is left of that. */
+    private boolean outlastsADamagedLog(Holder copy) {
+        StoredLog log = cluster.lineages.logOf(copy);
+        long left = lastIndexOf(copy.shard(), log.lineage());
+        return hasLostAChunk(copy.shard()) && left > 0 && log.last().index() > left;
+    }
+
+    private boolean hasLostAChunk(int shard) {
+        return cluster.bucket.damaged.stream().anyMatch(name -> name.matches(".*/shard-" + shard + "/.*/log/.*"));
     }
 
     private boolean isComparable(Holder copy) {
@@ -177,9 +188,7 @@ final class ArchivedCopies {
 
     /** Whether a lineage's log now ends by an index and shows no damage, since the seed has deleted the rest. */
     boolean wasCutTo(int shard, Lineage lineage, long index) {
-        boolean lostAChunk = cluster.bucket.damaged.stream()
-                .anyMatch(name -> name.matches(".*/shard-" + shard + "/.*/log/.*"));
-        return lostAChunk && extentsOf(shard)
+        return hasLostAChunk(shard) && extentsOf(shard)
                 .filter(extent -> extent.stretch().lineageId() == lineage.id())
                 .allMatch(
                         extent -> extent.damage() == null && (extent.last() == null || extent.last().last() <= index));

@@ -29,6 +29,9 @@ import org.payledger.server.archive.RestorePlanner;
 import org.payledger.server.archive.RestorePoint;
 import org.payledger.server.archive.Span;
 import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.cluster.NodeReport;
+import org.payledger.server.shipping.Waiver;
+import org.payledger.simulator.disk.Crash;
 import org.payledger.tools.chaos.history.History;
 
 /**
@@ -297,8 +300,31 @@ final class Archives {
     private void damage() {
         List<String> names = bucket.store.namesWith("cluster-").stream().filter(name -> !name.contains("/spare-"))
                 .toList();
+        boolean wasNameless = isNameless();
         // The spare is hit too, or else the damage would have no effect.
         if (!names.isEmpty()) bucket.store.copiesOf(names.get(random.nextInt(names.size()))).forEach(this::damage);
+        if (!wasNameless && isNameless()) skipWhereAsked();
+    }
+
+    /** Whether both objects are damaged that tell it from another archive. */
+    private boolean isNameless() {
+        return bucket.wasDamaged("/origin") && bucket.wasDamaged("/identity-");
+    }
+
+    /** Nothing can clear an election then. So the operator does as a replica's status says, on the terms that it names. */
+    private void skipWhereAsked() {
+        for (NodeProcess node : cluster.running()) {
+            if (cluster.lineages.forcings() > 0 || node.hosts().stream().noneMatch(host -> String
+                    .valueOf(host.replica().status().problem()).contains(NodeReport.Replica.WAITS_FOR_ARCHIVE)))
+                continue;
+            cluster.diary.note("node " + node.id + " may skip the archive");
+            try {
+                new Waiver(NodeProcess.directoryOn(node.machine.disk())).give(node.machine.wallMicros());
+            } catch (IOException | Crash _) {
+                // The operator tries again.
+            }
+        }
+        cluster.scheduler.after(Duration.ofSeconds(10), this::skipWhereAsked);
     }
 
     private void damage(String name) {

@@ -123,6 +123,7 @@ final class Backups {
                                 new Restoration.Listener(_ -> {}, diary::note));
                         return directory;
                     });
+            restored.restoredFrom = cluster;
             restored.bucket.store.objects.putAll(history.objects);
             Duration elapsed = timeOfRestoring(point);
             for (int id : restored.ids()) {
@@ -130,10 +131,13 @@ final class Backups {
                 restored.start(id);
             }
             if (!cluster.lineages.parted().isEmpty() && !restored.await(restored::isMended, Duration.ofMinutes(1))) {
-                OptionalLong earlier = Stranding.timeToRestore(restored);
+                var stranding = new Stranding(restored, new Traffic(restored));
+                OptionalLong earlier = stranding.timeToRestore(cluster.lineages);
                 Aftermath.require(earlier.orElse(Long.MAX_VALUE) < point.timeMicros(),
                         "an unmended restore names an earlier time");
-                new Stranding(restored, new Traffic(restored)).checkJournals();
+                stranding.checkBooks(original.exchanges().stream().filter(
+                        each -> each.operation() instanceof Operation.Keyed && each.answered() < source.beganNanos)
+                        .toList(), cluster.lineages);
                 return earlier;
             }
             restored.demand("a restored cluster that is well", restored::isWell);

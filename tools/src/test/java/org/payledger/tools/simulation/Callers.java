@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.payledger.ledger.gateway.Gateway;
@@ -26,6 +27,7 @@ import org.payledger.tools.chaos.load.Recorder;
 final class Callers implements Caller {
     private static final Reply REFUSED = Reply.none("the connection was refused");
     private static final Reply TIMED_OUT = Reply.none("timed out");
+    private static final Duration LONGEST_READ = Duration.ofSeconds(10);
     private static final Duration LONGEST_LIST = Duration.ofMinutes(10);
     /** They take a few seconds. */
     private static final int ATTEMPTS_BEFORE_VOID = 16;
@@ -173,6 +175,18 @@ final class Callers implements Caller {
                             new AssertionError("unanswered: " + call.operation + ", after " + call.lastAnswer)));
             throw e;
         }
+    }
+
+    /** Across regions, reads that follow one another take minutes in all. So each is bounded instead, and far more tightly. */
+    void awaitChain(String what, BooleanSupplier done) {
+        long end = scheduler.nowNanos() + LONGEST_LIST.toNanos();
+        while (ledger.isStretched() && !done.getAsBoolean() && scheduler.nowNanos() < end) {
+            List<Call> waiting = List.copyOf(open);
+            scheduler.runUntil(done, LONGEST_READ);
+            if (waiting.stream().anyMatch(open::contains))
+                throw new AssertionError("Progress is broken: waited for one read of " + what);
+        }
+        ledger.demand(what, done);
     }
 
     /** Across regions, a list that is read a row at a time takes minutes. Each of its requests still has the usual time. */

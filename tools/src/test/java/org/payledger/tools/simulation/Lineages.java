@@ -23,6 +23,7 @@ import org.payledger.consensus.ReplicaStatus.Phase;
 import org.payledger.consensus.core.Lineage;
 import org.payledger.consensus.core.Position;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.shard.Shard;
 import org.payledger.server.archive.ArchiveFences;
 import org.payledger.server.archive.ClusterArchive;
 import org.payledger.server.cluster.ClusterMap;
@@ -50,8 +51,13 @@ final class Lineages {
 
     private record Progress(int forcedQuorums, long index) {}
 
-    /** A copy as it was when it got a force request. It had applied all that its shard answered before {@code heldUntil}. */
-    private record Requested(Branch from, Set<Milestone> held, long index, long heldUntil, long givenNanos) {}
+    /**
+     * A copy as it was when it got a force request. It had applied all that its shard answered before {@code heldUntil}.
+     *
+     * @param timeMicros the ledger time of its state, or 0 if that was not open
+     */
+    private record Requested(Branch from, Set<Milestone> held, long index, long heldUntil, long givenNanos,
+            long timeMicros) {}
 
     /** One lineage of one shard. */
     private static final class Branch {
@@ -64,8 +70,14 @@ final class Lineages {
         SlotMap slots;
         int forcedQuorums;
         int survivor = -1;
+        long forkedNanos = Long.MIN_VALUE;
         /** Whether it was given up, and has been the latest again since. */
         boolean isRevived;
+
+        /** The furthest that a leader has applied. */
+        long lastIndex() {
+            return Objects.requireNonNullElse(reached.lowerKey(Long.MAX_VALUE), 0L);
+        }
 
         boolean descendsFrom(Branch other) {
             return equals(other) || (parent != null && parent.descendsFrom(other));
@@ -89,6 +101,7 @@ final class Lineages {
     /** For each of those shards, the ones that obeyed. */
     private final Map<Integer, Set<Integer>> countedOnBy = new HashMap<>();
     private final Set<Integer> parted = new HashSet<>();
+    private long wholeUntilMicros = Long.MAX_VALUE;
 
     Lineages(Cluster cluster) {
         this.cluster = cluster;
@@ -100,8 +113,12 @@ final class Lineages {
         if (status.caughtUp()) applied.put(holder, new Progress(status.forcedQuorums(), status.appliedIndex()));
         // A leader still commits and answers while it hands over, and in the turn in which it stops leading.
         Branch ledBefore = led.get(holder);
-        if (ledBefore != null && before.leader() == node.id)
+        if (ledBefore != null && before.leader() == node.id) {
+            // A leader that was deposed long ago has only older news.
+            if (status.phase() != Phase.LEADING && status.appliedIndex() > ledBefore.lastIndex())
+                noteMilestones(ledBefore, holder, host, status.appliedIndex());
             ledBefore.reached.putIfAbsent(status.appliedIndex(), now());
+        }
         if (before.leader() != node.id || status.leader() != node.id) led.remove(holder);
         if (status.phase() != Phase.LEADING) return;
         if (before.phase() != Phase.LEADING) led.remove(holder);
@@ -113,20 +130,20 @@ final class Lineages {
         branch.reached.putIfAbsent(status.appliedIndex(), now());
         Branch present = latest.getOrDefault(holder.shard(), branch);
         if (present.isRevived && !present.equals(branch)) present.reached.putIfAbsent(Long.MAX_VALUE, now());
-        host.locally((shard, _) -> {
-            List<Fate> kinds = new ArrayList<>();
-            if (branch.slots != null && !branch.slots.equals(shard.slots())) {
-                if (losesASlot(holder.shard(), branch.slots, shard.slots())) kinds.add(Fate.LACKS_A_HANDOVER);
-                if (losesASlot(holder.shard(), shard.slots(), branch.slots)) kinds.add(Fate.LACKS_AN_ARRIVAL);
-            }
-            if (shard.forcedQuorums() > branch.forcedQuorums) kinds.add(Fate.LACKS_A_FORCING);
-            branch.slots = shard.slots();
-            // A status is published at the end of a turn, so only the next one covers this state.
-            for (Fate kind : kinds)
-                cluster.scheduler.after(0, () -> note(branch, holder, kind, host.replica().status().appliedIndex()));
-            branch.forcedQuorums = shard.forcedQuorums();
-            return true;
-        });
+        noteMilestones(branch, holder, host, status.appliedIndex());
+    }
+
+    /** A status is published between two entries, so the state is that as of its index. */
+    private void noteMilestones(Branch branch, Holder leader, ShardHost host, long index) {
+        Shard shard = host.shardIfOpen();
+        if (shard == null) return;
+        if (branch.slots != null && losesASlot(leader.shard(), branch.slots, shard.slots()))
+            note(branch, leader, Fate.LACKS_A_HANDOVER, index);
+        if (branch.slots != null && losesASlot(leader.shard(), shard.slots(), branch.slots))
+            note(branch, leader, Fate.LACKS_AN_ARRIVAL, index);
+        if (shard.forcedQuorums() > branch.forcedQuorums) note(branch, leader, Fate.LACKS_A_FORCING, index);
+        branch.slots = shard.slots();
+        branch.forcedQuorums = shard.forcedQuorums();
     }
 
     void noteForceRequest(Holder copy) {
@@ -137,7 +154,11 @@ final class Lineages {
                 ? 0
                 : Math.min(progress.index, log.last().index());
         long heldUntil = branch.reached.tailMap(index, false).values().stream().min(Long::compare).orElse(now());
-        requested.put(copy, new Requested(branch, heldBy(copy, log), index, heldUntil, now()));
+        long timeMicros = cluster.running().stream().filter(node -> node.id == copy.node())
+                .flatMap(node -> node.hosts().stream())
+                .filter(host -> host.number() == copy.shard()).map(ShardHost::shardIfOpen).filter(Objects::nonNull)
+                .mapToLong(Shard::clock).findAny().orElse(0);
+        requested.put(copy, new Requested(branch, heldBy(copy, log), index, heldUntil, now(), timeMicros));
         undecided.put(copy, Long.MAX_VALUE);
         everRequested.add(copy);
     }
@@ -161,6 +182,22 @@ final class Lineages {
     /** Whether it lacks one that a log has held. */
     boolean hasLostAMilestone(Holder copy) {
         return missingFrom(copy).anyMatch(milestone -> milestone.entry != null);
+    }
+
+    /**
+     * How far a copy's lineage had got when another shard made the first move of slots that it has since lost, or the greatest number. No
+     * entry up to there can remember that move.
+     */
+    long lastIndexBeforeALostMove(Holder copy) {
+        Branch own = branchOf(copy, logOf(copy).lineage());
+        return milestones.stream()
+                .filter(move -> move.shard != copy.shard() && move.lack != Fate.LACKS_A_FORCING
+                        && move.nanos > own.forkedNanos && latest.containsKey(move.shard)
+                        && !Objects.requireNonNull(latest.get(move.shard)).milestones.contains(move))
+                .mapToLong(move -> own.reached.entrySet().stream()
+                        .filter(step -> step.getKey() < Long.MAX_VALUE && step.getValue() < move.nanos)
+                        .mapToLong(Map.Entry::getKey).max().orElse(0))
+                .min().orElse(Long.MAX_VALUE);
     }
 
     private Stream<Milestone> missingFrom(Holder copy) {
@@ -281,6 +318,11 @@ final class Lineages {
         return Set.copyOf(parted);
     }
 
+    /** The ledger time up to which every copy that was forced had its shard's log. */
+    long wholeUntilMicros() {
+        return wholeUntilMicros;
+    }
+
     boolean wasGivenUp(int shard, long lineageId) {
         Branch present = latest.get(shard);
         return present != null && branches.entrySet().stream().anyMatch(each -> each.getKey().shard == shard
@@ -307,8 +349,9 @@ final class Lineages {
     }
 
     private static boolean losesASlot(int shard, SlotMap before, SlotMap after) {
-        return Stream.concat(before.ranges().stream(), after.ranges().stream()).mapToInt(SlotMap.Range::from)
-                .anyMatch(slot -> before.shardOf(slot) == shard && after.shardOf(slot) != shard);
+        return !before.equals(after)
+                && Stream.concat(before.ranges().stream(), after.ranges().stream()).mapToInt(SlotMap.Range::from)
+                        .anyMatch(slot -> before.shardOf(slot) == shard && after.shardOf(slot) != shard);
     }
 
     private void note(Branch branch, Holder leader, Fate kind, long index) {
@@ -339,8 +382,12 @@ final class Lineages {
         var branch = new Branch();
         branch.parent = forceRequest.from;
         branch.survivor = copy.node();
+        branch.forkedNanos = now();
         branch.forcedQuorums = lineage.forcedQuorums() - 1;
         forceRequest.held.stream().filter(kept -> kept.entry == null || kept.entry.index() <= lineage.fromIndex())
+                .forEach(branch.milestones::add);
+        // Its first entry takes over the force requests that other shards have counted on.
+        milestones.stream().filter(counted -> counted.entry == null && counted.shard == copy.shard())
                 .forEach(branch.milestones::add);
         branch.reached.putAll(forceRequest.from.reached.headMap(forceRequest.index, true));
         branch.reached.put(forceRequest.index + 1, forceRequest.heldUntil);
@@ -359,6 +406,7 @@ final class Lineages {
         cluster.invariants.forgetStates(copy.shard(), lineage.forcedQuorums());
         losses.add(new Loss(copy.shard(), new Window(forceRequest.heldUntil, now())));
         forcedShards.add(copy.shard());
+        wholeUntilMicros = Math.min(wholeUntilMicros, forceRequest.timeMicros);
         countedOn.remove(copy.shard());
         countedOnBy.remove(copy.shard());
         makeLatest(copy.shard(), branch);

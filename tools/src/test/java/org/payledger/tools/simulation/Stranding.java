@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
@@ -14,13 +15,20 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.payledger.codec.Codec;
 import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.Entry;
 import org.payledger.ledger.model.Ids;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.ShortRecords;
+import org.payledger.ledger.protocol.Sums;
+import org.payledger.ledger.shard.accounts.AccountRow;
 import org.payledger.ledger.shard.state.HotReader;
+import org.payledger.ledger.shard.state.RowKeys;
+import org.payledger.ledger.store.StoreReader;
+import org.payledger.ledger.store.Table;
 import org.payledger.server.api.Times;
 import org.payledger.server.host.ShardHost;
 import org.payledger.tools.chaos.history.Exchange;
@@ -28,8 +36,8 @@ import org.payledger.tools.chaos.history.Operation;
 
 /**
  * The one wait without end that the manual lists. Shards were given force requests together, one obeyed, and another got its lost nodes back
- * instead. The forced shard then refuses until a restore, so the books cannot be read through the API. The answers are
- * judged, and the journals in the leaders' stores.
+ * instead, out of the first's reach. The forced shard then refuses until a restore, so the books cannot be read through the API. The answers are
+ * judged, and the journals and balances in the leaders' stores.
  */
 record Stranding(Cluster cluster, Traffic traffic) {
     /**
@@ -47,11 +55,18 @@ record Stranding(Cluster cluster, Traffic traffic) {
         return !listed.isEmpty() && mayBeListed.containsAll(listed);
     }
 
-    /** The earliest time that a cluster's exceptions say to restore. */
-    static OptionalLong timeToRestore(Cluster cluster) {
-        return listedIn(cluster).stream()
+    /**
+     * The earliest time that the exceptions say to restore. It must give up nothing that every forced copy still had.
+     *
+     * @param truth that of the cluster in which the quorums were forced
+     */
+    OptionalLong timeToRestore(Lineages truth) {
+        OptionalLong named = listedIn(cluster).stream()
                 .map(each -> each.detailWith(Times::format).replaceFirst(".* as of (\\S+) .*", "$1"))
                 .mapToLong(time -> ArchiveScript.micros(Instant.parse(time))).min();
+        named.ifPresent(time -> Aftermath.require(time >= truth.wholeUntilMicros() - 1,
+                "the time to restore, " + time + ", is no earlier than the loss at " + truth.wholeUntilMicros()));
+        return named;
     }
 
     /** A caller may have closed some. */
@@ -75,15 +90,20 @@ record Stranding(Cluster cluster, Traffic traffic) {
                 .forEach(request -> traffic.callers.once(cluster.running().getFirst().id, request));
         cluster.scheduler.runFor(Duration.ofSeconds(20));
         Aftermath.require(!Collections.disjoint(unmended(), unmended), "a stranded shard goes on refusing");
-        List<Recorded> journals = journals();
-        checkNothingElseIsLost(journals);
-        if (!cluster.plan.shortKeys()) checkNoKeyPaidTwice(journals);
+        timeToRestore(cluster.lineages);
+        checkBooks(keyed(), cluster.lineages);
         checkAnswers();
     }
 
-    /** For a restored ledger, which has had no requests. */
-    void checkJournals() {
-        if (!cluster.plan.shortKeys()) checkNoKeyPaidTwice(journals());
+    /**
+     * Each balance must be its journal's, no key may have paid twice, and each success must be there that no loss can have taken.
+     *
+     * @param truth that of the cluster which gave those answers
+     */
+    void checkBooks(List<Exchange> answered, Lineages truth) {
+        List<Recorded> journals = journals();
+        checkNothingElseIsLost(journals, answered, truth);
+        if (!cluster.plan.shortKeys()) checkNoKeyPaidTwice(journals);
     }
 
     /** It needs no node to run. */
@@ -99,13 +119,13 @@ record Stranding(Cluster cluster, Traffic traffic) {
         }
     }
 
-    private void checkNothingElseIsLost(List<Recorded> journals) {
+    private void checkNothingElseIsLost(List<Recorded> journals, List<Exchange> answered, Lineages truth) {
         var ids = new Ids(cluster.map().rules());
         Set<String> present = journals.stream().filter(row -> !(row.cause() instanceof Cause.Seal)).map(ids::format)
                 .collect(Collectors.toSet());
-        for (Exchange exchange : keyed()) {
+        for (Exchange exchange : answered) {
             Aftermath.require(!exchange.reply().succeeded() || present.contains(Resending.idOf(exchange.reply()))
-                    || cluster.lineages.mayHaveLost(Resending.shardOf(exchange.reply()), exchange.window()),
+                    || truth.mayHaveLost(Resending.shardOf(exchange.reply()), exchange.window()),
                     exchange + " survives");
         }
     }
@@ -123,7 +143,9 @@ record Stranding(Cluster cluster, Traffic traffic) {
         }
     }
 
+    /** It compares each with its shard's balances as of the same entry. */
     private List<Recorded> journals() {
+        Map<Integer, Map<String, Long>> balances = new TreeMap<>();
         Map<Integer, List<Recorded>> journals = new TreeMap<>();
         leaders().forEach(host -> host.locally((_, store) -> {
             var whole = new HotReader(store);
@@ -132,10 +154,38 @@ record Stranding(Cluster cluster, Traffic traffic) {
                     .mapToObj(
                             position -> new Recorded(host.number(), position, ShortRecords.read(whole::read, position)))
                     .toList());
+            balances.put(host.number(), balancesIn(store));
             return true;
         }));
         cluster.demand("every shard's journal", () -> journals.size() == cluster.map().placements().size());
+        balances.forEach((shard, stored) -> checkBalances(shard, stored, Objects.requireNonNull(journals.get(shard))));
         return journals.values().stream().flatMap(List::stream).toList();
+    }
+
+    /** Those of a shard's own parts of the accounts, unless they are zero. */
+    private static Map<String, Long> balancesIn(StoreReader store) {
+        Map<String, Long> balances = new TreeMap<>();
+        store.scan(Table.ACCOUNTS, new byte[0], (key, value) -> {
+            Sums sums = Codec.of(AccountRow.class).decode(value).sums();
+            balances.put(RowKeys.accountOf(key), sums.credits().subtract(sums.debits()).longValueExact());
+            return true;
+        });
+        balances.values().removeIf(balance -> balance == 0);
+        return balances;
+    }
+
+    private static void checkBalances(int shard, Map<String, Long> stored, List<Recorded> journal) {
+        Map<String, Long> posted = new TreeMap<>();
+        for (Recorded row : journal) {
+            Map<String, Long> byCurrency = new TreeMap<>();
+            for (Entry entry : row.transaction().entries()) {
+                posted.merge(entry.account(), entry.amount(), Long::sum);
+                byCurrency.merge(entry.currency(), entry.amount(), Long::sum);
+            }
+            Aftermath.require(byCurrency.values().stream().allMatch(sum -> sum == 0), row + " sums to zero");
+        }
+        posted.values().removeIf(balance -> balance == 0);
+        Aftermath.require(stored.equals(posted), "shard " + shard + "'s " + stored + " are its journal's " + posted);
     }
 
     private Set<Integer> unmended() {

@@ -151,7 +151,7 @@ final class Traffic {
 
     History readEverything() {
         CompletableFuture<List<List<Views.Transaction>>> feed = readers.everything(random);
-        ledger.demand("the feed", feed::isDone);
+        callers.awaitChain("the feed", feed::isDone);
         return history(feed.join());
     }
 

@@ -5,11 +5,13 @@ import static org.payledger.tools.chaos.history.Views.JSON;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.protocol.UncheckedStop;
 import org.payledger.server.http.Lane;
@@ -59,13 +61,17 @@ record WholeNodes(Cluster cluster) implements SimulatedLedger {
     /** The shards' own word for their leaps, once it has been checked against the true time and what was done to the clocks. */
     private List<HomeClock> homeClocks() {
         HomeClocks clocks = cluster.homeClocks;
-        long setAhead = cluster.ids().stream().flatMap(id -> cluster.machine(id).shifts().stream()).distinct()
+        // A restored ledger keeps the leaps of its source.
+        List<Cluster> lives = Stream.of(cluster, cluster.restoredFrom).filter(Objects::nonNull).toList();
+        long setAhead = lives.stream()
+                .flatMap(life -> life.ids().stream().flatMap(id -> life.machine(id).shifts().stream()).distinct())
                 .mapToLong(shift -> Math.max(0, shift.by().toNanos() / 1000)).sum();
+        long mostAhead = lives.stream().mapToLong(life -> life.homeClocks.mostAheadMicros()).max().orElseThrow();
         long truth = Machine.trueMicros(cluster.scheduler);
         long slack = UncheckedStop.LONG_LEAP_MICROS;
         diary().require(clocks.leaptSince(0) <= (setAhead == 0 ? 0 : setAhead + slack),
                 "Only clocks that are set ahead make a leap", () -> clocks.leaptSince(0) + " microseconds");
-        diary().require(clocks.leaptSince(0) <= clocks.mostAheadMicros() + slack,
+        diary().require(clocks.leaptSince(0) <= mostAhead + slack,
                 "All time that passes ages a sale", () -> clocks.leaptSince(0) + " microseconds have leapt");
         diary().require(mayLackMonotonicClocks() || clocks.latestWithoutLeaps() <= truth + slack,
                 "Only time that passes ages a sale", () -> clocks.latestWithoutLeaps() - truth + " microseconds ahead");
