@@ -84,6 +84,13 @@ public interface AppliedLog {
      */
     CompletableFuture<Boolean> adopt(LogMark mark, Path checkpoint);
 
+    /**
+     * Has a replica with no leader set its files aside, and go on from an earlier state of its lineage as {@link #adopt} does.
+     *
+     * @return whether it took the state
+     */
+    CompletableFuture<Boolean> goBackTo(LogMark mark, Path checkpoint);
+
     /** Whether the replica's files are damaged, and no peer is about to rebuild it. One that follows leaves the repair to its leader. */
     CompletableFuture<Boolean> needsMending();
 

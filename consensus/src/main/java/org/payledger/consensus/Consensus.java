@@ -53,6 +53,12 @@ public interface Consensus {
         new ReplicaDirectory(directory, group).giveForceRequest(forceRequest);
     }
 
+    /** Lets a node's replica answer for force requests on which other groups have counted, and whose own copy never obeyed. */
+    static void inheritForceRequests(Path directory, int group, List<Long> ids) throws IOException {
+        for (long id : ids)
+            new ReplicaDirectory(directory, group).forceRequests().save(id);
+    }
+
     /** Whether a node has a log of a group. */
     static boolean hasLog(Path directory, int group) throws IOException {
         return new ReplicaDirectory(directory, group).hasLog();

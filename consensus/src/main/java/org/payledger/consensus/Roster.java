@@ -64,6 +64,14 @@ public interface Roster {
         return Optional.empty();
     }
 
+    /**
+     * Why this node's replica must not be elected, since another group has been forced on the strength of a copy that held less. It is
+     * part of a sentence, and does not fail.
+     */
+    default CompletableFuture<Optional<String>> objectionOfOtherGroups(int group) {
+        return CompletableFuture.completedFuture(Optional.empty());
+    }
+
     default Arbiter arbiter() {
         return Arbiter.NONE;
     }

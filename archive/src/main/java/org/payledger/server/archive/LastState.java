@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -16,16 +17,35 @@ import org.payledger.consensus.LogMark;
 import org.payledger.consensus.LogRoom;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.protocol.Milestones;
 import org.payledger.server.api.Times;
 import org.payledger.server.objects.BadObject;
 
 /** The latest state of one shard that its archive holds, for a replica that has less. */
 public final class LastState {
     /** The place in the log, and the ledger time, that a state is as of. */
-    public record Rebuilt(LogMark mark, long timeMicros) {}
+    public record Rebuilt(LogMark mark, long timeMicros, Milestones milestones) {}
 
     /** A replica's own state as of a place in its log. */
     public record Export(LogMark mark, Path files) {}
+
+    /** Where and by what rules a state is rebuilt. It works beside {@code into}. */
+    public record Site(Path into, LedgerRules rules, SlotMap genesis, RandomGenerator.SplittableGenerator random,
+            LogRoom room, Consumer<String> warn) {
+        private Replay.Workshop workshop() {
+            return new Replay.Workshop(into.resolveSibling(into.getFileName() + ".replay"), rules, genesis, random,
+                    warn,
+                    room);
+        }
+    }
+
+    /**
+     * How far a log passes a test.
+     *
+     * @param within the milestones as of the index, or null if no checkpoint passes
+     * @param beyond the first that fail, or null if the log's end passes
+     */
+    public record Limit(long index, @Nullable Milestones within, @Nullable Milestones beyond) {}
 
     /** How its lineage compares with a replica's. */
     public enum Age {
@@ -177,26 +197,60 @@ public final class LastState {
     }
 
     /**
-     * Writes the state as a replica's checkpoint, and works beside it. If a chunk cannot be read, the state is that before it.
+     * Writes the state as a replica's checkpoint. If a chunk cannot be read, the state is that before it.
      *
      * @param own a state that the log {@linkplain #goesOnFrom goes on from}, or null to start from the archive's checkpoint
      */
-    public Rebuilt rebuild(@Nullable Export own, Path into, LedgerRules rules, SlotMap genesis,
-            RandomGenerator.SplittableGenerator random, LogRoom room, Consumer<String> warn) throws IOException {
-        var workshop = new Replay.Workshop(into.resolveSibling(into.getFileName() + ".replay"), rules, genesis, random,
-                warn, room);
-        try (Replay replay = own == null
-                ? Replay.from(archive, extent.stretch(), extent.checkpoints().getLast(), workshop)
-                : Replay.after(archive, extent, own.mark, own.files, workshop)) {
+    public Rebuilt rebuild(@Nullable Export own, Site site) throws IOException {
+        return finish(own == null
+                ? replayFrom(extent.checkpoints().getLast(), site)
+                : Replay.after(archive, extent, own.mark, own.files, site.workshop()), last.last(), site);
+    }
+
+    /** The same for an earlier state, whose index {@link #limitOf} has given. */
+    public Rebuilt rebuildUpTo(long index, Site site) throws IOException {
+        return finish(replayFrom(extent.checkpoints().stream().filter(name -> name.index() <= index).toList().getLast(),
+                site), index, site);
+    }
+
+    /** Replays the log from the latest checkpoint that passes a test, until an entry no longer does. It blocks. */
+    public Limit limitOf(Predicate<Milestones> test, Site site) throws IOException {
+        var search = new Object() {
+            Limit limit = new Limit(0, null, null);
+
+            boolean goesOn(Replay replay) {
+                Milestones now = replay.shard.milestones();
+                limit = test.test(now)
+                        ? new Limit(replay.mark().index(), now, null)
+                        : new Limit(limit.index, limit.within, now);
+                return limit.beyond == null;
+            }
+        };
+        for (Checkpoint.Name name : extent.checkpoints().reversed()) {
+            try (Replay replay = replayFrom(name, site)) {
+                while (search.goesOn(replay) && replay.mark().index() < last.last())
+                    replay.applyChunk(() -> search.goesOn(replay));
+            }
+            if (search.limit.within != null) break;
+        }
+        return search.limit;
+    }
+
+    private Replay replayFrom(Checkpoint.Name name, Site site) throws IOException {
+        return Replay.from(archive, extent.stretch(), name, site.workshop());
+    }
+
+    private static Rebuilt finish(Replay begun, long index, Site site) throws IOException {
+        try (Replay replay = begun) {
             try {
-                while (replay.mark().index() < last.last())
-                    replay.applyChunk(Long.MAX_VALUE);
+                while (replay.mark().index() < index)
+                    replay.applyChunk(() -> replay.mark().index() < index);
             } catch (BadObject e) {
-                warn.accept(e.getMessage() + ", so the copy ends before it");
+                site.warn.accept(e.getMessage() + ", so the copy ends before it");
             }
             replay.requireLeadersState();
-            replay.checkpoint(into);
-            return new Rebuilt(replay.mark(), replay.shard.clock());
+            replay.checkpoint(site.into);
+            return new Rebuilt(replay.mark(), replay.shard.clock(), replay.shard.milestones());
         }
     }
 }

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
@@ -147,9 +148,14 @@ final class Replay implements AutoCloseable {
 
     /** Applies the entries of the next chunk, until the shard's clock has passed a time. */
     void applyChunk(long timeMicros) throws IOException {
+        applyChunk(() -> shard.clock() <= timeMicros);
+    }
+
+    /** The same for as long as something holds, which is asked before each entry. Nothing may follow a chunk that was left early. */
+    void applyChunk(BooleanSupplier goesOn) throws IOException {
         long index = nextChunk;
         for (LogEntry entry : archive.entries(stretch, nextChunk)) {
-            if (index++ <= mark.index() || shard.clock() > timeMicros) continue;
+            if (index++ <= mark.index() || !goesOn.getAsBoolean()) continue;
             if (entry.isData()) apply(Batch.decode(ByteBuffer.wrap(entry.data())));
             mark = mark.after(entry);
             copied.accept(entry.data().length);

@@ -73,7 +73,7 @@ public final class ForceRequestFiles {
      * Adds a force request's id to those that the log may lack, and returns them all. Another group may record an id as soon as it is
      * saved, so it must be part of this replica's next forced quorum even if its own force request comes to nothing.
      */
-    List<Long> save(long id) throws IOException {
+    public List<Long> save(long id) throws IOException {
         List<Long> all = Stream.concat(saved().stream(), Stream.of(id)).distinct().toList();
         IDS.write(ids, Codec.of(Ids.class).encode(new Ids(all)));
         return all;

@@ -7,7 +7,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.payledger.consensus.Arbiter;
 import org.payledger.consensus.Examination;
 import org.payledger.consensus.ForceRequest;
 import org.payledger.consensus.core.Position;
@@ -348,11 +347,9 @@ final class ForcedQuorum {
             if (check != null) check.close();
             check = new ForceRequestCheck(site, run, open.forceRequest, clock.wallMicros());
             open.check = check;
-            if (site.roster().arbiter().fenceStatusOf(site.group(), run.lineage.id()) != Arbiter.FenceStatus.NOT_KEPT) {
-                // Its sure vote would spare an election from reading the fence.
-                site.freshnessMarker().revoke();
-                run.handle(run.raft::doubt);
-            }
+            // Its sure vote would spare an election from reading the fence, and from asking the groups that count on it.
+            site.freshnessMarker().revoke();
+            run.handle(run.raft::doubt);
         }
         switch (check.poll(now)) {
             case null -> {

@@ -195,6 +195,16 @@ final class LocalLog implements AppliedLog {
     }
 
     @Override
+    public CompletableFuture<Boolean> goBackTo(LogMark mark, Path checkpoint) {
+        return onLoop(() -> {
+            Run<?> run = runs.get();
+            boolean isFree = run != null && run.raft.leader() == Raft.NOBODY && mark.history().equals(history())
+                    && adoption == null && !forceRequest.isDecided();
+            return begin(isFree ? new Plan.SetAside(LogReader.lineageOf(mark), true) : null, mark, checkpoint);
+        });
+    }
+
+    @Override
     public CompletableFuture<Boolean> needsMending() {
         return CompletableFuture.supplyAsync(() -> repair.needsMending(runs.get()), loop);
     }
@@ -252,7 +262,10 @@ final class LocalLog implements AppliedLog {
     }
 
     private CompletableFuture<Boolean> begin(LogMark mark, Path checkpoint) {
-        Plan first = makingWayFor(mark);
+        return begin(makingWayFor(mark), mark, checkpoint);
+    }
+
+    private CompletableFuture<Boolean> begin(@Nullable Plan first, LogMark mark, Path checkpoint) {
         if (first == null) return CompletableFuture.completedFuture(false);
         var adopted = new CompletableFuture<Boolean>();
         adoption = adopted;

@@ -19,7 +19,7 @@ import org.payledger.net.Grid;
 import org.payledger.runtime.Loop;
 
 /**
- * Asks every node for its lineage before an election in which no voter is sure. Nodes that a force request took for gone
+ * Asks every node for its lineage, and for the groups that were forced with this one, before an election in which no voter is sure. Nodes that a force request took for gone
  * come back unsure, so that is their only way to serve beside the survivor. A node that does not answer is passed over, or
  * one dead node would keep the cluster down after a loss of power. The {@link Arbiter} is asked too, and is never passed over. It alone is asked if some voter is sure, but too few to vouch for the log.
  * A sure majority only tells it of an election, if the group has long had no leader.
@@ -124,11 +124,15 @@ final class Lookout {
                         : site.askThroughGrid(node, compare))
                         .thenAccept(answer -> found.put(node, Wire.LINEAGES.read(new Decoder(answer)))))
                 .toArray(CompletableFuture<?>[]::new)).exceptionally(_ -> null);
+        CompletableFuture<Optional<String>> ofOtherGroups = asked.isEmpty() || isFirst
+                ? CompletableFuture.completedFuture(Optional.empty())
+                : site.roster().objectionOfOtherGroups(site.group());
         // The arbiter announces an election that it agrees to, so it is asked last.
-        answers.thenComposeAsync(_ -> ownObjection(found.values(), run.lineage)
-                .map(own -> CompletableFuture.completedFuture(Optional.of(own)))
-                .orElseGet(() -> site.roster().arbiter().objectionToElecting(site.group(), historyOf(run.lineage),
-                        isFirst)),
+        answers.thenCompose(_ -> ofOtherGroups).thenComposeAsync(
+                theirs -> ownObjection(found.values(), run.lineage).or(() -> theirs)
+                        .map(why -> CompletableFuture.completedFuture(Optional.of(why)))
+                        .orElseGet(() -> site.roster().arbiter().objectionToElecting(site.group(),
+                                historyOf(run.lineage), isFirst)),
                 site.loop())
                 .thenAcceptAsync(objected -> run.handle(() -> {
                     asking = false;

@@ -55,6 +55,16 @@ public final class TailRehearsal {
         return shard.copies().andThen(copy -> copy.read(frame));
     }
 
+    /** The same for the milestones that the shard would have after the entries. */
+    public static Function<StoreReader, Milestones> milestonesAfter(Shard shard, List<Entry> entries) {
+        return shard.copies().andThen(copy -> {
+            var rehearsal = new TailRehearsal(copy);
+            for (int number = 0; number < entries.size(); number++)
+                rehearsal.apply(number, entries.get(number));
+            return copy.milestones();
+        });
+    }
+
     private Tail run(List<Entry> entries, List<Long> forceRequests) {
         long after = copy.clock();
         Milestones committed = copy.milestones();

@@ -8,8 +8,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Codec;
+import org.payledger.codec.Since;
 import org.payledger.codec.Tag;
 import org.payledger.consensus.Examination;
+import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.calls.ShardPort.Access;
 import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.protocol.Candidacy;
@@ -39,6 +41,11 @@ public final class Inquests implements Survivor.Examiner {
     @Tag(193)
     record Answer(int shard, long forceRequest, Access access, byte[] frame) implements Summons {}
 
+    /** Answered by the {@link DependantsSurvey}. */
+    @Tag(194)
+    @Since(Gateway.VERSION_9)
+    record Recall() implements Summons {}
+
     /** @param candidacy present while the replica is a copy whose force request is being checked */
     record Stance(int shard, int node, boolean leads, @Nullable Candidacy candidacy) {
         boolean speaks() {
@@ -64,11 +71,12 @@ public final class Inquests implements Survivor.Examiner {
     }
 
     /** Starts to answer, once the node's replicas have been opened. */
-    public void serve() {
+    public void serve(DependantsSurvey dependants) {
         network.serve(Service.FORCE_REQUESTS, (_, request, responder) -> {
             switch (Codec.of(Summons.class).decode(request)) {
                 case Appear _ -> responder.reply(Codec.of(Stances.class).encode(stances()));
                 case Answer asked -> answer(asked, responder);
+                case Recall _ -> dependants.answer().thenAccept(responder::reply);
             }
         });
     }

@@ -12,6 +12,7 @@ import org.payledger.runtime.Loop;
 import org.payledger.server.cluster.Chore;
 import org.payledger.server.cluster.ClusterContext;
 import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.cluster.DependantsSurvey;
 import org.payledger.server.cluster.FormerGroup;
 import org.payledger.server.cluster.Maps;
 import org.payledger.server.cluster.Member;
@@ -21,7 +22,8 @@ import org.payledger.server.shipping.Archiver;
 
 /** Tells the replicas what the cluster's map says of its nodes. */
 record MapRoster(int self, Maps maps, NodeDirectory directory, Supplier<ClusterContext> cluster,
-        LongSupplier savedVersion, Supplier<Archiver> archiver) implements Roster {
+        LongSupplier savedVersion, Supplier<Archiver> archiver,
+        Supplier<DependantsSurvey> dependants) implements Roster {
     private static final long POLL_NANOS = Duration.ofMillis(50).toNanos();
 
     @Override
@@ -40,6 +42,11 @@ record MapRoster(int self, Maps maps, NodeDirectory directory, Supplier<ClusterC
         boolean isFormer = maps.isWhole() && !map.holdersOf(group).contains(self)
                 && FormerGroup.is(map, group, self, voters);
         return isFormer ? Optional.of(FormerGroup.OBJECTION) : Optional.empty();
+    }
+
+    @Override
+    public CompletableFuture<Optional<String>> objectionOfOtherGroups(int group) {
+        return dependants.get().objectionToElecting(group);
     }
 
     @Override

@@ -26,6 +26,7 @@ import org.payledger.server.cluster.Absentees;
 import org.payledger.server.cluster.Census;
 import org.payledger.server.cluster.Chore;
 import org.payledger.server.cluster.ClusterContext;
+import org.payledger.server.cluster.DependantsSurvey;
 import org.payledger.server.cluster.Drains;
 import org.payledger.server.cluster.Era;
 import org.payledger.server.cluster.Finalization;
@@ -102,6 +103,7 @@ public final class Node {
     private final NodeReconciler reconciler;
     private final RollCall rollCall;
     private final Inquests inquests;
+    private final DependantsSurvey dependants;
     private final MapRecovery recovery;
     private final MapRegister ownRegister;
     private final Chore movingSlots;
@@ -126,7 +128,7 @@ public final class Node {
                 Consensus.start(environment.consensus(), network, loops,
                         new MapRoster(network.self(), maps, environment.directory(), this::cluster,
                                 this::savedMapVersion,
-                                this::archiver)),
+                                this::archiver, this::dependants)),
                 environment.storage(), new NodeClock(clock, maps, firstTime),
                 maps::clusterVersion, loops, digests, RowProof::new,
                 environment.sightings(),
@@ -145,9 +147,10 @@ public final class Node {
         cluster.gossip().startsWhen(() -> listening && hosts.all().stream().noneMatch(ShardHost::isLoading));
         cluster.gossip().measure(environment.core(),
                 () -> hosts.all().stream().mapToLong(host -> host.replica().writeNanos()).max().orElse(0));
+        dependants = new DependantsSurvey(cluster, network, hosts);
         archiver = new Archiver(loop, maps, cluster.register(), cluster.gossip(), hosts, network,
                 environment.directory(), environment.consensus().logRoom(), environment.archiving(),
-                background.gateway().calls, volumes, environment.registry());
+                background.gateway().calls, dependants, volumes, environment.registry());
         inquests = new Inquests(cluster, network, hosts);
         reconciler = new NodeReconciler(cluster, environment.directory(), hosts, inquests);
         rollCall = new RollCall(cluster, this::firstShard);
@@ -173,7 +176,7 @@ public final class Node {
     public void join(Census census) {
         loop.enter(() -> {
             cluster.gossip().start(this::fitToLead, hosts::copies, census, cluster.register());
-            inquests.serve();
+            inquests.serve(dependants);
             new Chore(loop, "tell every node of the new shards", Duration.ofMillis(100),
                     () -> stopping ? Chore.DONE : rollCall.run(census));
             var absentees = new Absentees(cluster, this::leadsFirstShard);
@@ -237,6 +240,10 @@ public final class Node {
 
     public Archiver archiver() {
         return archiver;
+    }
+
+    private DependantsSurvey dependants() {
+        return dependants;
     }
 
     public Volumes volumes() {

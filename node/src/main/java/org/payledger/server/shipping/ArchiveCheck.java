@@ -41,10 +41,14 @@ import org.payledger.server.shipping.ArchiveTerms.Preference;
  * Any loop may call it.
  *
  * @param seenEnds the furthest that it has read of each log, which damage may since have cut short
+ * @param seenBeyond by the hash of a log's end, the checkpoints that it has read beyond that
+ * @param misfits for each shard, the hashes of the ends that its last fetch found not to {@linkplain Refit fit}
  */
-record ArchiveCheck(Loop loop, Maps maps, Volumes volumes, Silence silence, Map<ShardArchive, LastState> seenEnds) {
+record ArchiveCheck(Loop loop, Maps maps, Volumes volumes, Silence silence, Map<ShardArchive, LastState> seenEnds,
+        Map<Long, List<LogMark>> seenBeyond, Map<Integer, List<Long>> misfits) {
     ArchiveCheck(Loop loop, Maps maps, Volumes volumes, Silence silence) {
-        this(loop, maps, volumes, silence, new ConcurrentHashMap<>());
+        this(loop, maps, volumes, silence, new ConcurrentHashMap<>(), new ConcurrentHashMap<>(),
+                new ConcurrentHashMap<>());
     }
 
     /** What a replica has to do about a state in the archive. */
@@ -206,9 +210,17 @@ record ArchiveCheck(Loop loop, Maps maps, Volumes volumes, Silence silence, Map<
         List<LogMark> seen = seenEnds.values().stream().filter(end -> end.goesOnFrom(state)).map(LastState::end)
                 .toList();
         return loop.offload(Loop.Workers.URGENT,
-                () -> Stream.concat(seen.stream(), state.checkpointsBeyond().stream()).toList())
+                () -> Stream.concat(seen.stream(), checkpointsBeyond(state).stream()).toList())
                 .thenCompose(marks -> Futures.all(marks, mark -> heldInLog(log, mark)))
                 .thenApply(held -> held.contains(Answer.YES) ? Answer.YES : Answer.UNKNOWN);
+    }
+
+    /** With those that have since been damaged. It blocks. */
+    private List<LogMark> checkpointsBeyond(LastState state) throws IOException {
+        List<LogMark> marks = state.checkpointsBeyond();
+        List<LogMark> seen = seenBeyond.getOrDefault(state.end().hash(), List.of());
+        if (marks.size() > seen.size()) seenBeyond.put(state.end().hash(), marks);
+        return Stream.concat(marks.stream(), seen.stream()).toList();
     }
 
     private CompletableFuture<Answer> heldInItsTerm(AppliedLog log, LastState state) {
@@ -265,6 +277,8 @@ record ArchiveCheck(Loop loop, Maps maps, Volumes volumes, Silence silence, Map<
 
     /** A replica goes by the dates of force requests, which a wrong clock can reverse. So the archive's own order counts first. */
     CompletableFuture<Need> needOf(ShardHost host, LastState state, ArchiveTerms terms) {
+        if (misfits.getOrDefault(host.number(), List.of()).contains(state.end().hash()))
+            return completedFuture(Need.NOTHING);
         return loop.offload(Loop.Workers.URGENT, state::isGivenUp).thenCompose(givenUp -> needOf(host, state, terms,
                 givenUp && !host.replica().appliedLog().history().equals(state.end().history())));
     }

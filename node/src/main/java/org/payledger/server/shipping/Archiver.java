@@ -29,6 +29,7 @@ import org.payledger.server.archive.ArchiveStatus;
 import org.payledger.server.archive.ClusterArchive;
 import org.payledger.server.cluster.Chore;
 import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.cluster.DependantsSurvey;
 import org.payledger.server.cluster.Gossip;
 import org.payledger.server.cluster.MapRegister;
 import org.payledger.server.cluster.Maps;
@@ -97,7 +98,7 @@ public final class Archiver implements AutoCloseable {
     */
     public Archiver(Loop loop, Maps maps, MapRegister register, Gossip clocks, Hosts hosts, Network network,
             NodeDirectory directory, LogRoom room, Archiving archiving,
-            Calls calls, Volumes volumes, MeterRegistry registry) {
+            Calls calls, DependantsSurvey dependants, Volumes volumes, MeterRegistry registry) {
         this.clocks = clocks;
         this.register = register;
         this.loop = loop;
@@ -109,7 +110,7 @@ public final class Archiver implements AutoCloseable {
         this.registry = registry;
         archivist = new Archivist(network.self(), loop, directory.archiveUploads());
         check = new ArchiveCheck(loop, maps, volumes, new Silence(loop, archiving.chunkEvery()));
-        copies = new Copies(loop, directory, room, maps, hosts, check);
+        copies = new Copies(loop, directory, room, maps, hosts, check, dependants);
         repairs = new StateRepairs(loop, directory.repairs(), room, maps, hosts, check);
         uses = new ArchiveUses(directory);
         peers = new Peers(loop, maps, hosts, network, volumes, uses);

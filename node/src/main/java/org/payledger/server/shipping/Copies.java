@@ -7,22 +7,19 @@ import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.LogRoom;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.runtime.Loop;
-import org.payledger.server.api.Times;
 import org.payledger.server.archive.ArchiveSettings;
 import org.payledger.server.archive.ClusterArchive;
 import org.payledger.server.archive.LastState;
 import org.payledger.server.archive.ShardArchive;
 import org.payledger.server.cluster.Chore;
-import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.cluster.DependantsSurvey;
 import org.payledger.server.cluster.Maps;
 import org.payledger.server.config.NodeDirectory;
 import org.payledger.server.host.Hosts;
@@ -37,6 +34,9 @@ import org.slf4j.LoggerFactory;
  * that has caught up that far, and a request to force it is judged by the usual rules and the {@link ForceRequestGuard}.
  */
 final class Copies {
+    /** One try at one request. */
+    private record Job(ShardHost host, ArchiveTerms terms, Fetch fetch, Refit refit, List<String> news) {}
+
     private static final Logger LOG = LoggerFactory.getLogger(Copies.class);
     private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     /** How often it looks for a replica that the request's map has yet to make the node open. */
@@ -48,12 +48,15 @@ final class Copies {
     private final Maps maps;
     private final Hosts hosts;
     private final ArchiveCheck check;
+    private final DependantsSurvey dependants;
     private final Set<Integer> busy = new HashSet<>();
     private boolean looking;
     /** Whether it has deleted what an earlier process left. */
     private volatile boolean isCleared;
 
-    Copies(Loop loop, NodeDirectory directory, LogRoom room, Maps maps, Hosts hosts, ArchiveCheck check) {
+    Copies(Loop loop, NodeDirectory directory, LogRoom room, Maps maps, Hosts hosts, ArchiveCheck check,
+            DependantsSurvey dependants) {
+        this.dependants = dependants;
         this.loop = loop;
         this.directory = directory;
         this.room = room;
@@ -84,9 +87,13 @@ final class Copies {
         List<String> news = new CopyOnWriteArrayList<>();
         loop.offload(Loop.Workers.URGENT, request::take).thenCompose(asked -> {
             maps.learn(asked.map());
-            return opened(shard, POLLS).thenCompose(host -> check
-                    .insist(() -> bringUp(host, asked.terms(), new Fetch(host, request, work, news),
-                            news)));
+            return opened(shard, POLLS)
+                    .thenCompose(host -> check.insist(() -> dependants.of(shard).thenCompose(found -> {
+                        check.misfits().remove(shard);
+                        var fetch = new Fetch(loop, maps, room, host, found, request, work, news);
+                        return bringUp(new Job(host, asked.terms(), fetch,
+                                new Refit(found, check, fetch, directory.consensus()), news));
+                    })));
         }).exceptionally(failure -> {
             ArchiveSettings settings = maps.current().archive();
             if (settings != null && settings.former() != null)
@@ -112,31 +119,31 @@ final class Copies {
                 : loop.after(POLL_NANOS).thenCompose(_ -> opened(shard, polls - 1));
     }
 
-    private CompletableFuture<Stage> bringUp(ShardHost host, ArchiveTerms terms,
-            Fetch fetch, List<String> news) {
-        String location = terms.toRead();
-        if (location == null || host.replica().status().leader() != ReplicaStatus.NO_LEADER)
+    private CompletableFuture<Stage> bringUp(Job job) {
+        String location = job.terms.toRead();
+        if (location == null || job.host.replica().status().leader() != ReplicaStatus.NO_LEADER)
             return completedFuture(Stage.DONE);
         // An operator may name a former archive because its successor is lost too.
-        return takeIfAble(location, host, terms, fetch, news).thenCompose(_ -> check.presentFrom(location))
-                .thenCompose(all -> bringUpTo(all.getFirst(), host, terms, fetch, news)
+        return takeIfAble(location, job).thenCompose(_ -> check.presentFrom(location))
+                .thenCompose(all -> bringUpTo(all.getFirst(), job)
                         .thenCompose(first -> all.size() == 1
                                 ? completedFuture(first)
-                                : bringUpTo(all.getLast(), host, terms, fetch, news)
-                                        .thenApply(last -> first == Stage.DONE ? last : first)));
+                                : bringUpTo(all.getLast(), job)
+                                        .thenApply(last -> first == Stage.DONE ? last : first)))
+                .thenCompose(stage -> (stage == Stage.DONE ? job.refit.inherit() : Chore.DONE).thenApply(_ -> stage));
     }
 
-    private CompletableFuture<Stage> bringUpTo(ArchiveCheck.Present present, ShardHost host, ArchiveTerms terms,
-            Fetch fetch, List<String> news) {
-        return check.silence().await(present.archive(), host.number()).thenCompose(silent -> silent
-                ? takeFromFormer(present, host, terms, fetch, news)
-                        .thenCompose(_ -> takeFrom(present.archive(), host, terms, fetch))
-                        .thenCompose(_ -> check.judge(host, present, terms))
-                : completedFuture(new ArchiveCheck.Finding(ArchiveCheck.Need.FETCH, Silence.refusal(host.number()))))
+    private CompletableFuture<Stage> bringUpTo(ArchiveCheck.Present present, Job job) {
+        return check.silence().await(present.archive(), job.host.number()).thenCompose(silent -> silent
+                ? takeFromFormer(present, job)
+                        .thenCompose(_ -> takeFrom(present.archive(), job))
+                        .thenCompose(_ -> check.judge(job.host, present, job.terms))
+                : completedFuture(
+                        new ArchiveCheck.Finding(ArchiveCheck.Need.FETCH, Silence.refusal(job.host.number()))))
                 .thenCombine(FormerArchives.before(present.archive(), check), (finding, formers) -> {
                     formers.unreached()
-                            .forEach(former -> news.add(FormerArchives.warning(host.number(), former) + "."));
-                    news.add(finding.sentence() + ".");
+                            .forEach(former -> job.news.add(FormerArchives.warning(job.host.number(), former) + "."));
+                    job.news.add(finding.sentence() + ".");
                     return switch (finding.need()) {
                         case NOTHING -> Stage.DONE;
                         case FETCH -> Stage.FAILED;
@@ -146,93 +153,51 @@ final class Copies {
     }
 
     /** Until a new archive can rebuild the shard, the one before it has the latest state. */
-    private CompletableFuture<Void> takeFromFormer(ArchiveCheck.Present present, ShardHost host, ArchiveTerms terms,
-            Fetch fetch, List<String> news) {
+    private CompletableFuture<Void> takeFromFormer(ArchiveCheck.Present present, Job job) {
         String former = present.former();
-        if (former == null || maps.current().isNew(host.number())) return Chore.DONE;
-        ShardArchive shard = present.archive().shard(host.number());
+        if (former == null || maps.current().isNew(job.host.number())) return Chore.DONE;
+        ShardArchive shard = present.archive().shard(job.host.number());
         return loop.offload(Loop.Workers.URGENT, () -> LastState.among(shard, shard.survey())
                 .flatMap(LastState::withCheckpoint).filter(state -> state.timeMicros() >= present.sinceMicros()))
                 .thenCompose(state -> {
                     if (state.isPresent()) return Chore.DONE;
-                    news.add("Shard " + host.number() + " was still moving from the archive in " + former
+                    job.news.add("Shard " + job.host.number() + " was still moving from the archive in " + former
                             + ", which is read first.");
-                    return takeIfAble(former, host, terms, fetch, news);
+                    return takeIfAble(former, job);
                 });
     }
 
     /** The present archive is read next, and decides whether the replica has enough. */
-    private CompletableFuture<Void> takeIfAble(String location, ShardHost host, ArchiveTerms terms,
-            Fetch fetch, List<String> news) {
-        return check.insist(() -> takeFrom(check.at(location), host, terms, fetch)).exceptionally(failure -> {
-            news.add("Nothing could be fetched from " + location + ": " + Destination.reasonOf(failure) + ".");
+    private CompletableFuture<Void> takeIfAble(String location, Job job) {
+        return check.insist(() -> takeFrom(check.at(location), job)).exceptionally(failure -> {
+            job.news.add("Nothing could be fetched from " + location + ": " + Destination.reasonOf(failure) + ".");
             return null;
         });
     }
 
+    private CompletableFuture<Void> takeFrom(ClusterArchive archive, Job job) {
+        return check.endOf(archive, job.host.number()).thenCompose(found -> found
+                .map(end -> job.refit.within(end, job.terms).handleAsync((_, failure) -> {
+                    // The log's end may well fit, and is not taken if it does not.
+                    if (failure != null) job.news.add(Destination.reasonOf(failure) + ".");
+                    return take(end, job);
+                }, loop).thenCompose(taken -> taken)).orElse(Chore.DONE));
+    }
+
     /** A replica that no checkpoint brings to the log's end applies the log to its own state. */
-    private CompletableFuture<Void> takeFrom(ClusterArchive archive, ShardHost host, ArchiveTerms terms, Fetch fetch) {
-        return check.endOf(archive, host.number()).thenCompose(found -> found.map(end -> end.withCheckpoint()
-                .map(state -> ifLacking(state, host, terms, () -> fetch.from(state, null)))
+    private CompletableFuture<Void> take(LastState end, Job job) {
+        return end.withCheckpoint().map(state -> ifLacking(state, job, () -> job.fetch.from(state, null)))
                 .orElse(completedFuture(false))
-                .handle((_, failure) -> ifLacking(end, host, terms, () -> fetch.fromOwnState(end))
+                .handle((_, failure) -> ifLacking(end, job, () -> job.fetch.fromOwnState(end))
                         .thenCompose(took -> took || failure == null
                                 ? Chore.DONE
                                 : CompletableFuture.<Void>failedFuture(failure)))
-                .thenCompose(rest -> rest)).orElse(Chore.DONE));
+                .thenCompose(rest -> rest);
     }
 
-    private CompletableFuture<Boolean> ifLacking(LastState state, ShardHost host, ArchiveTerms terms,
+    private CompletableFuture<Boolean> ifLacking(LastState state, Job job,
             Supplier<CompletableFuture<Boolean>> take) {
-        return check.needOf(host, state, terms)
+        return check.needOf(job.host, state, job.terms)
                 .thenCompose(need -> need == ArchiveCheck.Need.FETCH ? take.get() : completedFuture(false));
-    }
-
-    /** Builds states for one request. Each method says whether the replica has taken the result. */
-    private final class Fetch {
-        private final ShardHost host;
-        private final CopyRequest request;
-        private final Path work;
-        private final List<String> news;
-
-        Fetch(ShardHost host, CopyRequest request, Path work, List<String> news) {
-            this.host = host;
-            this.request = request;
-            this.work = work;
-            this.news = news;
-        }
-
-        CompletableFuture<Boolean> fromOwnState(LastState state) {
-            Path files = work.resolve("own");
-            return loop.offload(Loop.Workers.URGENT, () -> {
-                Disk.deleteTree(work);
-                return true;
-            }).thenCompose(_ -> host.export(files))
-                    .thenComposeAsync(own -> own
-                            .map(mark -> loop.offload(Loop.Workers.URGENT, () -> state.goesOnFrom(mark))
-                                    .thenCompose(goesOn -> goesOn
-                                            ? from(state, new LastState.Export(mark, files))
-                                            : completedFuture(false)))
-                            .orElse(completedFuture(false)), loop);
-        }
-
-        CompletableFuture<Boolean> from(LastState state, LastState.@Nullable Export own) {
-            ClusterMap map = maps.current();
-            var random = new SplittableRandom(loop.random().nextLong());
-            Path checkpoint = work.resolve("state");
-            return loop.offload(Loop.Workers.URGENT, () -> {
-                request.answer(new CopyRequest.Answer(CopyRequest.Stage.FETCHING, List.of()));
-                Disk.deleteTree(checkpoint);
-                return state.rebuild(own, checkpoint, map.rules(), map.genesis(), random, room,
-                        warning -> news.add(warning + "."));
-            }).thenCompose(
-                    rebuilt -> host.replica().appliedLog().adopt(rebuilt.mark(), checkpoint).thenApplyAsync(adopted -> {
-                        if (adopted) {
-                            news.add("The replica of shard " + host.number() + " now has what the archive holds, up to "
-                                    + Times.format(rebuilt.timeMicros()) + ".");
-                        }
-                        return adopted;
-                    }, loop));
-        }
     }
 }

@@ -28,7 +28,7 @@ final class ForceRequestJudge {
         final NodeProcess process;
         final Lineage lineage;
         final ArchiveTerms terms;
-        /** How far the archive had the log of its lineage. */
+        /** How far the archive had the log of its lineage, short of a move of slots that a forced shard has lost. */
         final long archivedIndex;
 
         /** A rival may object, and give way a moment later. */
@@ -43,7 +43,7 @@ final class ForceRequestJudge {
             process = cluster.process(copy.node());
             lineage = truth.logOf(copy).lineage();
             terms = archived.termsFor(copy.shard());
-            archivedIndex = archived.lastIndexOf(copy.shard(), lineage);
+            archivedIndex = Math.min(archived.lastIndexOf(copy.shard(), lineage), truth.lastIndexBeforeALostMove(copy));
             hadARival = copiesOf(copy.shard()).anyMatch(peer -> truth.areAtOdds(copy, peer));
         }
 

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -267,6 +269,31 @@ final class ForcedArchiveTest {
         assertThat(archive.ask(2, 0).stage()).as("the fetch").isEqualTo(Stage.DONE);
     }
 
+    /** The replica's log then begins after the archive's ends, and only that checkpoint showed that they are one. */
+    @Test
+    void aCheckpointBeyondTheLogMayBeDamagedOnceTheReplicaHasTakenIt() throws IOException {
+        archive.bucket.checkpointEvery = Duration.ofSeconds(1);
+        script.kill(0, 1);
+        script.start(0, 1);
+        archive.depositAndShip();
+        archive.depositAndShip();
+        String earlier = lastCheckpoint();
+        archive.cluster.demand("a checkpoint", () -> !lastCheckpoint().equals(earlier));
+        script.kill(0, 1);
+        String checkpoint = lastCheckpoint();
+        String index = checkpoint.replaceFirst(".*/([0-9]{18})-.*", "$1");
+        String unsent = archive.store.chunks().stream().map(ForcedArchiveTest::nameIn)
+                .filter(first -> first.compareTo(index) <= 0).max(String::compareTo).orElseThrow();
+        archive.store.objects.keySet().removeIf(name -> name.contains("/log/") && nameIn(name).compareTo(unsent) >= 0);
+        script.start(2);
+        assertThat(archive.ask(2, 0).stage()).isEqualTo(Stage.DONE);
+
+        archive.bucket.damaged.add(checkpoint);
+        archive.store.flipBit(checkpoint, new SplittableRandom(1));
+        script.forceWithMap(2, 0);
+        assertThat(script.balance("ann")).isEqualTo(3);
+    }
+
     @Test
     void anEmptyFormerArchiveDoesNotKeepThePresentOneFromBeingFetched() throws IOException {
         archive.depositAndShip();
@@ -289,6 +316,14 @@ final class ForcedArchiveTest {
         archive.passDays(1, 1);
         script.awaitWell();
         script.kill(2);
+    }
+
+    private String lastCheckpoint() {
+        return Collections.max(archive.store.namesWith("/checkpoints/"));
+    }
+
+    private static String nameIn(String path) {
+        return path.substring(path.lastIndexOf('/') + 1);
     }
 
     private void payAndLoseTheOthers() {

@@ -7,7 +7,6 @@ import org.junit.jupiter.api.Test;
 import org.payledger.consensus.ForceRequest;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.server.shipping.ArchiveTerms;
-import org.payledger.testkit.KnownIssue;
 
 /** What may change while a request to force a quorum waits for another shard's. */
 final class WaitingForceRequestTest {
@@ -44,7 +43,6 @@ final class WaitingForceRequestTest {
 
     /** The first force request is obeyed beside what the second copy held then, and the archive has moves of slots that both lacked. */
     @Test
-    @KnownIssue(symptom = "the force request is obeyed.*runs without")
     void aForceRequestThatWasCountedOnWithoutTheArchiveCanBeRepeatedWithIt() throws IOException {
         try (var archive = new ArchiveScript(Plan.calm())) {
             Script script = archive.script;
@@ -71,6 +69,7 @@ final class WaitingForceRequestTest {
             script.prefer(null);
             archive.fetchCopy(3 * late, late);
             script.forceWithMap(3 * late, late);
+            cluster.demand("the mending", cluster::isMended);
         }
     }
 

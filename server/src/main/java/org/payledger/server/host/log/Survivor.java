@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import org.payledger.consensus.Examination;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Frames;
+import org.payledger.ledger.protocol.Milestones;
 import org.payledger.ledger.protocol.Tail;
 import org.payledger.ledger.shard.TailRehearsal;
 import org.payledger.runtime.Loop;
@@ -37,9 +38,17 @@ public final class Survivor {
         this.state = state;
         this.scribe = scribe;
         entries = unapplied.stream().map(Batch::decode).toList();
-        tail = state.onView(shard -> TailRehearsal.of(shard,
-                entries.stream().map(batch -> new TailRehearsal.Entry(batch::beginOn, batch.calls())).toList(),
-                forceRequests));
+        tail = state.onView(shard -> TailRehearsal.of(shard, toRehearse(entries), forceRequests));
+    }
+
+    /** The milestones of a replica that has no force request, once it has applied its next entries. Call it on that replica's loop. */
+    public static CompletableFuture<Milestones> milestonesAfter(ShardState state, List<ByteBuffer> unapplied) {
+        return state.onView(shard -> TailRehearsal.milestonesAfter(shard,
+                toRehearse(unapplied.stream().map(Batch::decode).toList())));
+    }
+
+    private static List<TailRehearsal.Entry> toRehearse(List<Batch> entries) {
+        return entries.stream().map(batch -> new TailRehearsal.Entry(batch::beginOn, batch.calls())).toList();
     }
 
     public CompletableFuture<Tail> tail() {
