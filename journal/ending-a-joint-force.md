@@ -38,6 +38,7 @@ once their operator killed the later survivor on purpose. A fetch now takes no s
 
 - Lost nodes that reach neither the forced shard nor a fence cannot tell this from a loss of power, and serve. The forced shard is then stranded as before (`PartedForceRequestsTest`).
 - With no archive, no other replica can take a lost survivor's place.
+- Two shards that have both yet to obey are not made to fit each other. If one fetches a move between them that the other's archive lacks, a restore is left. Stopping every such fetch at the next move would lose payments in the usual case, in which both archives have it.
 - Only milestones are compared. A dependant that was a deposed leader may have kept an entry which the fetched log contradicts, and its mending then strands it. No seed has shown that.
 
 ## Two waits that we left
