@@ -8,6 +8,8 @@
 
 **Fix.** One bound for all kept log: it never takes more of the disk than it leaves free. A start on a full disk obeys it too.
 
-**Test.** `CheckpointerTest.beyondThatRoomItStaysOnlyWhileAsMuchOfTheDiskIsFree`.
+**What failed first.** The first fix bounded only the shelves, and the tester's script still filled all three disks. The first eight checkpoints' worth never reaches a shelf: `Checkpointer` keeps it indexed, for the archive or for an active voter that is behind. That part now counts in the same bound. It is measured with each new file of the log.
+
+**Tests.** `CheckpointerTest.beyondThatRoomItStaysOnlyWhileAsMuchOfTheDiskIsFree` and `CopyRoomTest.theWantedLogThatIsStillIndexedFillsNoDiskEither`.
 
 **Cost.** On such disks an outage leaves a gap in the restorable times sooner.

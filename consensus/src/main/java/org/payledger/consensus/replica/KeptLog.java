@@ -43,6 +43,8 @@ final class KeptLog {
     private final Map<Integer, Held> holdings = new TreeMap<>();
     private long reviewedAt;
     private boolean tidying;
+    /** It is measured with each new file of the log. */
+    private volatile long mostIndexedBytes = Long.MAX_VALUE;
 
     KeptLog(Site site, Jobs jobs, Raft raft, Log disk) {
         this.site = site;
@@ -52,7 +54,7 @@ final class KeptLog {
         log = raft.log();
         log.keptFrom(disk.oldestIndex());
         reviewedAt = site.loop().nanoTime() - REVIEW_NANOS;
-        if (!disk.hasShelvedUpTo(Long.MAX_VALUE)) site.room().note(site.group(), 0);
+        if (!disk.hasShelvedUpTo(Long.MAX_VALUE)) site.room().note(site.group(), 0, 0);
     }
 
     /** Gives up old log, if the disk is short of room. A replica with a full disk never gets as far as a run. It blocks. */
@@ -62,12 +64,18 @@ final class KeptLog {
                 disk.shelvedBytes() / 2 + site.options().logRoom().freeBytes() / 2));
     }
 
+    /** How much wanted log the run may go on indexing, beyond what it needs itself. */
+    long mostIndexedBytes() {
+        return mostIndexedBytes;
+    }
+
     /**
      * Starts whatever is due.
      *
      * @param copied the indexes from which peers are catching up by a copy
+     * @param indexedBytes how much the run indexes only because it is wanted
      */
-    void tend(List<Long> copied, long machineWantsAfter) {
+    void tend(List<Long> copied, long machineWantsAfter, long indexedBytes) {
         log.keptFrom(disk.oldestIndex());
         if (tidying) return;
 
@@ -87,7 +95,7 @@ final class KeptLog {
         if (!disk.isUntidy(base.index()) && !disk.hasShelvedUpTo(unwanted)) return;
         tidying = true;
         reviewedAt = now;
-        jobs.perform(Loop.Workers.BACKGROUND, () -> tidy(base, wants), () -> tidying = false);
+        jobs.perform(Loop.Workers.BACKGROUND, () -> tidy(base, wants, indexedBytes), () -> tidying = false);
     }
 
     /** A peer's last entry is wanted too, since an append names the entry before its own. */
@@ -110,7 +118,7 @@ final class KeptLog {
         return indexes;
     }
 
-    private void tidy(Position base, List<Want> wants) throws IOException {
+    private void tidy(Position base, List<Want> wants, long indexedBytes) throws IOException {
         long roomBytes = site.room().mostBytesFor(site.group());
         long utmostBytes = site.room().utmostBytesFor(site.group());
         long keptAfter = Long.MAX_VALUE;
@@ -121,6 +129,8 @@ final class KeptLog {
         }
         disk.shelve(base, keptAfter);
         disk.tidy(base.index());
-        site.room().note(site.group(), disk.shelvedBytes());
+        long shelvedBytes = disk.shelvedBytes();
+        site.room().note(site.group(), shelvedBytes, indexedBytes);
+        mostIndexedBytes = site.room().utmostBytesFor(site.group()) - shelvedBytes;
     }
 }

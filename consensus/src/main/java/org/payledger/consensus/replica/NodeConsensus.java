@@ -81,7 +81,7 @@ public final class NodeConsensus implements Consensus {
         Site site = site(group, () -> peers);
         CompletableFuture<Void> closed = replica == null ? CompletableFuture.completedFuture(null) : replica.close();
         return closed.thenCompose(_ -> onLoop(site, () -> Retirement.retire(site)))
-                .thenRun(() -> replicas.remove(group)).thenRun(() -> room.note(group, 0));
+                .thenRun(() -> replicas.remove(group)).thenRun(() -> room.note(group, 0, 0));
     }
 
     @Override

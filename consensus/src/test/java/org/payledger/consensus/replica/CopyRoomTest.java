@@ -115,6 +115,20 @@ class CopyRoomTest {
             assertThat(group.await(group.propose(group.leader(), LINE_BYTES))).isTrue();
     }
 
+    @Test
+    void theWantedLogThatIsStillIndexedFillsNoDiskEither() {
+        var alone = new Group(1, 1);
+        alone.checkpointLogBytes = 256 << 10;
+        alone.freeBytes = _ -> 7 * alone.checkpointLogBytes - bytesUnder(alone.directory(0).log());
+        alone.start(0);
+        alone.node(0).diary().logWantedAfter = 0;
+        for (int entry = 0; entry < 300; entry++) {
+            assertThat(alone.await(alone.propose(alone.leader(), 10 << 10))).isTrue();
+            alone.runFor(100);
+            assertThat(alone.freeBytes.applyAsLong(0)).as("the room after entry %d", entry).isPositive();
+        }
+    }
+
     private static long bytesUnder(Path directory) {
         try {
             return Disk.bytesUnder(directory);
