@@ -9,10 +9,13 @@ import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.protocol.Volume;
 import org.payledger.ledger.shard.state.Catalogue;
+import org.payledger.server.archive.Restoration;
 import org.payledger.server.audit.StateHash;
 import org.payledger.server.host.ShardHost;
 import org.payledger.server.http.Problem;
@@ -23,23 +26,37 @@ import org.payledger.storage.lsm.CheckpointReader;
 public final class Cuts {
     /** A cut keeps files that the store has finished with, so one whose backup has died must go. */
     private static final Duration ABANDONED = Duration.ofMinutes(5);
-    private static final int MAX_CUTS = 256;
+    /** A backup has a cut of every replica on the node, all at one time. */
+    private static final int MAX_BACKUPS = 32;
 
     private static final class Cut {
+        final long timeMicros;
         volatile long usedNanos = System.nanoTime();
         volatile boolean released;
         volatile List<Volume> volumes = List.of();
         volatile @Nullable CompletableFuture<Void> export;
         volatile int origin;
         volatile @Nullable CompletableFuture<String> hash;
+
+        Cut(long timeMicros) {
+            this.timeMicros = timeMicros;
+        }
     }
 
     private final Path root;
+    private final Executor hashers;
+    /** A hash takes a core and a reader's memory. Only a caller starts one, so none waits for those of a backup that has died. */
+    private final Semaphore hashing = new Semaphore(Restoration.AT_ONCE);
     private final Map<String, Cut> cuts = new ConcurrentHashMap<>();
 
     /** The directory must be on the stores' file system. */
     public Cuts(Path root) throws IOException {
+        this(root, task -> Thread.ofPlatform().name("backup-hash").daemon().start(task));
+    }
+
+    public Cuts(Path root, Executor hashers) throws IOException {
         this.root = root;
+        this.hashers = hashers;
         Disk.deleteTree(root);
     }
 
@@ -50,10 +67,11 @@ public final class Cuts {
     /** Asks for a cut, or asks again. Completes with whether it is ready. */
     public CompletableFuture<Boolean> request(ShardHost host, long timeMicros) {
         String id = idOf(host.number(), timeMicros);
-        if (cuts.size() >= MAX_CUTS && !cuts.containsKey(id))
+        if (!cuts.containsKey(id) && cuts.values().stream().mapToLong(cut -> cut.timeMicros)
+                .filter(other -> other != timeMicros).distinct().count() >= MAX_BACKUPS)
             throw Problem.overloaded("too many backups are under way");
         return host.locally((shard, store) -> {
-            Cut cut = cuts.computeIfAbsent(id, _ -> new Cut());
+            Cut cut = cuts.computeIfAbsent(id, _ -> new Cut(timeMicros));
             cut.usedNanos = System.nanoTime();
             // Each request arms the shard again, since a restore replaces it.
             if (cut.export != null || shard.cutAt(timeMicros,
@@ -81,16 +99,16 @@ public final class Cuts {
         return ready(id).volumes;
     }
 
-    /** Begins to hash a cut once it is ready, or says what has come of that. */
-    synchronized CutRoutes.CutHash hashOf(String id, LedgerRules rules) {
+    /** Begins to hash a cut once it is ready and its turn has come, or says what has come of that. */
+    public synchronized CutRoutes.CutHash hashOf(String id, LedgerRules rules) {
         Cut cut = cuts.get(id);
         if (cut == null) throw Problem.unavailable("the cut has gone");
         cut.usedNanos = System.nanoTime();
         if (!isReady(cut)) return new CutRoutes.CutHash(false, "", 0);
         CompletableFuture<String> hash = cut.hash;
         if (hash == null) {
-            hash = CompletableFuture.supplyAsync(() -> hash(id, cut, rules),
-                    task -> Thread.ofPlatform().name("backup-hash").daemon().start(task));
+            if (!hashing.tryAcquire()) return new CutRoutes.CutHash(true, "", cut.origin);
+            hash = CompletableFuture.supplyAsync(() -> hash(id, cut, rules), hashers);
             cut.hash = hash;
         }
         if (hash.isCompletedExceptionally())
@@ -105,6 +123,8 @@ public final class Cuts {
             });
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        } finally {
+            hashing.release();
         }
     }
 
