@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -55,6 +56,26 @@ final class StateRepairTest {
             }
             assertThat(deposits).as("the deposits until the repair").isBetween(5, 99);
             assertRepaired(archive, deposits);
+        }
+    }
+
+    @Test
+    void aRepairThatLacksRoomFetchesNothingAndSaysSoUntilThereIsSome() throws IOException {
+        try (var archive = withFiles(1)) {
+            archive.passDays(1, 1);
+            archive.takeCheckpoints();
+            var disk = archive.cluster.machine(0).disk();
+            disk.setFreeBytes(0);
+            restartWith(Harm.ROT, archive);
+            List<Path> downloads = new ArrayList<>();
+            disk.watch((_, path) -> !path.toString().contains("replay/checkpoint/") || downloads.add(path));
+            archive.script.runFor(120);
+            assertThat(downloads).isEmpty();
+            assertThat(archive.problems().toString()).contains("could not be repaired", "lacks room", "by 1 MB");
+
+            disk.setFreeBytes(1_000_000_000);
+            assertRepaired(archive, 3);
+            assertThat(downloads).isNotEmpty();
         }
     }
 
