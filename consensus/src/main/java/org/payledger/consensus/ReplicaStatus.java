@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 public record ReplicaStatus(Phase phase, int leader, List<Integer> members, long appliedIndex, int forcedQuorums,
         @Nullable String problem, List<Integer> deactivated, List<Integer> away, List<Integer> joint) {
     public static final int NO_LEADER = -1;
+    /** Part of the problem of a replica that cannot catch up until its disk has more room. */
+    public static final String LACKS_ROOM = "its disk lacks room for a copy of a peer's state";
 
     /** What a replica is doing. */
     public enum Phase {

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.payledger.consensus.ReplicaStatus;
 import org.payledger.consensus.StateMachine;
 import org.payledger.consensus.checkpoint.Download;
 import org.payledger.consensus.checkpoint.Manifest;
@@ -44,7 +45,7 @@ final class Transfer {
         }
 
         static String shortage(long bytes) {
-            return "its disk lacks room for a copy of a peer's state, by " + Math.ceilDiv(bytes, 1_000_000) + " MB";
+            return ReplicaStatus.LACKS_ROOM + ", by " + Math.ceilDiv(bytes, 1_000_000) + " MB";
         }
     }
 

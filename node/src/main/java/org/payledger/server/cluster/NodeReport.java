@@ -9,6 +9,7 @@ import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Since;
+import org.payledger.consensus.ReplicaStatus;
 import org.payledger.consensus.ReplicaStatus.Phase;
 import org.payledger.server.archive.ArchiveReport;
 import org.payledger.server.audit.findings.AuditStatus;
@@ -119,6 +120,10 @@ public record NodeReport(int node, String version, ClusterVersions supports, boo
 
         public boolean waitsForArchive() {
             return problem != null && problem.contains(WAITS_FOR_ARCHIVE);
+        }
+
+        boolean lacksRoom() {
+            return problem != null && problem.contains(ReplicaStatus.LACKS_ROOM);
         }
 
         /** Whether the archive can get all that it lacks from this replica. */

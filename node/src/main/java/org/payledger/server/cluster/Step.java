@@ -30,9 +30,10 @@ sealed interface Step {
      * @param voters the members according to the shard's log
      * @param uncompared whether a voter is a copy of another, and so confirms none of its answers yet
      * @param returned whether a node has lately been out of touch, so that its region does not get the lead back yet
+     * @param stuck whether the copy of a shard lacks room on the node that it goes to
      */
     static Optional<Step> next(ClusterMap map, int shard, int self, List<Integer> voters, IntPredicate answering,
-            IntPredicate fitToLead, IntPredicate uncompared, IntPredicate returned) {
+            IntPredicate fitToLead, IntPredicate uncompared, IntPredicate returned, IntPredicate stuck) {
         if (FormerGroup.is(map, shard, self, voters)) return Optional.empty();
         Placement now = map.placements().get(shard);
         List<Integer> goal = now.goal();
@@ -97,7 +98,7 @@ sealed interface Step {
                     .filter(mate -> mate == self || answering.test(mate)).count() >= map.replicas() / 2) {
                 continue;
             }
-            if (!mayCopy(map, node)) continue;
+            if (!mayCopy(map, node, stuck)) continue;
             if (!goal.contains(self) && current.zoneMates(node).anyMatch(mate -> mate == self)
                     && (whole || current.with(node).surplus().equals(Optional.of(self)))) {
                 // Half of the voters would be in this zone until this leader could leave, so another leads that copy.
@@ -121,12 +122,18 @@ sealed interface Step {
      * Limits the rate of copying: one shard at a time to each node, and a quarter of the nodes at once. Only copies that can
      * end by themselves count. A new shard copies nothing, and its {@link RollCall} may be waiting for this very copy.
      */
-    private static boolean mayCopy(ClusterMap map, int to) {
-        List<Integer> receivers = IntStream.range(0, map.placements().size()).filter(shard -> !map.isFounding(shard))
-                .mapToObj(map.placements()::get)
-                .flatMap(shard -> Stream.ofNullable(shard.joining()).filter(shard.goal()::contains))
-                .filter(node -> map.member(node).state() == Member.State.ACTIVE).toList();
-        return !receivers.contains(to) && receivers.size() < Math.max(2, map.active().size() / 4);
+    private static boolean mayCopy(ClusterMap map, int to, IntPredicate stuck) {
+        List<Integer> copied = IntStream.range(0, map.placements().size()).filter(shard -> !map.isFounding(shard))
+                .filter(shard -> {
+                    Placement placement = map.placements().get(shard);
+                    Integer receiver = placement.joining();
+                    return receiver != null && placement.goal().contains(receiver)
+                            && map.member(receiver).state() == Member.State.ACTIVE;
+                }).boxed().toList();
+        if (copied.stream().map(map.placements()::get).map(Placement::joining).anyMatch(Integer.valueOf(to)::equals))
+            return false;
+        int most = Math.max(2, map.active().size() / 4);
+        return copied.size() < most || copied.stream().filter(shard -> !stuck.test(shard)).count() < most;
     }
 
     private static Optional<Step> publish(List<Integer> members, List<Integer> goal) {

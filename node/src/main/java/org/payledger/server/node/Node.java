@@ -27,6 +27,7 @@ import org.payledger.server.cluster.Census;
 import org.payledger.server.cluster.Chore;
 import org.payledger.server.cluster.ClusterContext;
 import org.payledger.server.cluster.DependantsSurvey;
+import org.payledger.server.cluster.DiskRoom;
 import org.payledger.server.cluster.Drains;
 import org.payledger.server.cluster.Era;
 import org.payledger.server.cluster.Finalization;
@@ -102,6 +103,7 @@ public final class Node {
     private final ClusterContext cluster;
     private final NodeReconciler reconciler;
     private final RollCall rollCall;
+    private final DiskRoom diskRoom;
     private final Inquests inquests;
     private final DependantsSurvey dependants;
     private final MapRecovery recovery;
@@ -143,6 +145,8 @@ public final class Node {
         cluster = new ClusterContext(network.self(), loop, maps, new MapRegister(background, loop, maps),
                 new Gossip(network, loop, maps, clock, environment.compilingMillis(), environment.probeNanos()),
                 environment.rebuildAfter());
+        diskRoom = new DiskRoom(cluster, environment.consensus(),
+                () -> hosts.all().stream().mapToLong(host -> host.usage().diskBytes()).sum());
         cluster.gossip().carry(hosts);
         cluster.gossip().startsWhen(() -> listening && hosts.all().stream().noneMatch(ShardHost::isLoading));
         cluster.gossip().measure(environment.core(),
@@ -208,7 +212,7 @@ public final class Node {
     public NodeReport complete(NodeReport report) {
         return report.withCluster(
                 Stream.of(reconciler.problems(), rollCall.problems(), recovery.problems(),
-                        FullStop.problems(maps), archiver.problems())
+                        diskRoom.problems(), FullStop.problems(maps), archiver.problems())
                         .flatMap(List::stream)
                         .toList(),
                 reconciler.vouchedVersion(), rollCall.knownVersion(), archiver.report(),

@@ -126,7 +126,7 @@ final class RegionPlacementTest {
     }
 
     private static Optional<Step> step(int self, IntPredicate fit, IntPredicate returned) {
-        return Step.next(stretched(3, 1), 0, self, List.of(0, 1, 2), fit, fit, _ -> false, returned);
+        return Step.next(stretched(3, 1), 0, self, List.of(0, 1, 2), fit, fit, _ -> false, returned, _ -> false);
     }
 
     private static ClusterMap stretched(int nodes, int shards) {

@@ -215,8 +215,10 @@ class StepTest {
         List<Integer> voters = List.of(0, 1, 3);
         List<Integer> goal = List.of(0, 3, 4);
         ClusterMap map = SIX.with(0, new Placement(voters, null, goal));
-        assertThat(Step.next(map, 0, 0, voters, _ -> true, _ -> true, node -> node == 3, _ -> false)).isEmpty();
-        assertThat(Step.next(map, 0, 0, voters, node -> node != 1, node -> node != 1, node -> node == 3, _ -> false))
+        assertThat(Step.next(map, 0, 0, voters, _ -> true, _ -> true, node -> node == 3, _ -> false, _ -> false))
+                .isEmpty();
+        assertThat(Step.next(map, 0, 0, voters, node -> node != 1, node -> node != 1, node -> node == 3, _ -> false,
+                _ -> false))
                 .contains(new Step.Publish(new Placement(voters, 4, goal)));
     }
 
@@ -224,8 +226,9 @@ class StepTest {
     void keepsALiveVoterThatAloneCanConfirmTheLeadersAnswers() {
         List<Integer> voters = List.of(0, 1, 3, 4);
         ClusterMap map = SIX.with(0, new Placement(voters, null, List.of(0, 3, 4)));
-        assertThat(Step.next(map, 0, 0, voters, _ -> true, _ -> true, node -> node >= 3, _ -> false)).isEmpty();
-        assertThat(Step.next(map, 0, 0, voters, _ -> true, _ -> true, node -> node == 4, _ -> false))
+        assertThat(Step.next(map, 0, 0, voters, _ -> true, _ -> true, node -> node >= 3, _ -> false, _ -> false))
+                .isEmpty();
+        assertThat(Step.next(map, 0, 0, voters, _ -> true, _ -> true, node -> node == 4, _ -> false, _ -> false))
                 .contains(new Step.Remove(1));
     }
 
@@ -244,6 +247,6 @@ class StepTest {
 
     private static Optional<Step> next(ClusterMap map, int shard, int self, List<Integer> voters,
             IntPredicate answering, IntPredicate fitToLead) {
-        return Step.next(map, shard, self, voters, answering, fitToLead, _ -> false, _ -> false);
+        return Step.next(map, shard, self, voters, answering, fitToLead, _ -> false, _ -> false, _ -> false);
     }
 }

@@ -104,7 +104,7 @@ class ZoneRuleTest {
         private void advance() {
             for (int turn = 0; turn < 60; turn++) {
                 Optional<Step> step = Step.next(map, 0, leader, voters, node -> node != dead, this::works, _ -> false,
-                        _ -> false);
+                        _ -> false, _ -> false);
                 if (step.isEmpty() || step.get().equals(new Step.Add(stuck))) return;
                 story.add(step.get());
                 switch (step.get()) {

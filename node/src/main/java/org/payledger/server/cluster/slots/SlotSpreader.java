@@ -166,10 +166,11 @@ public final class SlotSpreader {
                     .map(move -> map.with(map.slots(), move)).orElse(map);
         }
 
-        /** A shard is given slots only once it has all its copies. */
+        /** A shard is given slots only once it has all its copies, and while their disks have room. */
         Stream<SlotMove> due(ClusterMap map) {
             return SlotMove.plan(map.slots(), map.placements().size()).stream()
                     .filter(move -> map.placements().get(move.target()).members().size() >= map.replicas())
+                    .filter(move -> node.room().mayTakeSlots(map, move.target()))
                     .map(move -> move.limitedTo(slotsByTarget.getOrDefault(move.target(), 1)));
         }
     }
