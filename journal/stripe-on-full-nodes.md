@@ -54,7 +54,22 @@ A cold one-core node then ran as under [Method](#method), for 25 s, on the bench
 | Also, writes keep to their least room while signed events wait | 1.0 to 2.5, in six runs | 0.5 to 42 |
 
 **So no gain is shown on a cold node, and it still refuses events.** The slice stays since it removes a bound that the model shows. In a cold node's log, events took about 2 s, which is too long to earn room.
-`AdmissionTest.refusesNoSignedEventWhilePaymentsMakeEachCallSlow` models that, and fails.
+`AdmissionTest.refusesNoSignedEventWhilePaymentsMakeEachCallSlow` models that.
 
 The last row aims at it, but cannot be compared: it always ran second, when the other drills had warmed up. In two pairs on a busy machine it was no better than the slice alone. It was left out because a slow answer from Stripe's API
 could then hold payments to their least room, which [costs a quarter of their capacity](fair-keys.md#floods-of-single-calls-still-a-trade). A fair comparison is the next thing to do.
+
+## Signed events take no room
+
+The room was the bound after all. An event costs about 13 KB, so the least room holds 160, and at 2 s each that is 80 a second. Earning four times the room only helped up to a latency of 1.2 s.
+A signed event comes from Stripe, whose rate is that of real charges, so room protects nothing from it. **It is now let off like a parked batch, and only memory bounds it.** The fourfold earning is gone.
+
+A cold one-core node ran as under [Method](#method), for 25 s, with the three builds in turn. Other work kept the machine's load near 60, but on other cores. No answer was wrong.
+
+| | Events refused | An event's p99, s | Flat-out payments a second |
+|---|---|---|---|
+| Before | 14,319 / 11,481 / 10,065 | 9.5 / 8.4 / 8.4 | 7,300 / 5,500 / 4,400 |
+| An event earns twelve times the room | 4,258 / 3,412 / 3,103 | 6.1 / 6.1 / 6.6 | 9,100 / 9,200 / 6,300 |
+| **It takes no room** | **0 / 0 / 0** | **4.2 / 3.4 / 2.4** | 10,400 / 9,600 / 5,900 |
+
+The last row still had the fourfold earning.

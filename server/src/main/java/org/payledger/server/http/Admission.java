@@ -172,8 +172,9 @@ final class Admission {
     }
 
     /**
-     * Counts a change in how much of what is under way waits for its own API key's limit or pace. That asks little of the shards,
-     * and may last for minutes. It still takes memory, so only a bounded amount is let off.
+     * Counts a change in how much of what is under way takes no room. A batch that waits for its own API key's limit or pace asks
+     * little of the shards, and may last for minutes. A request of several {@linkplain Request#expectLengths lengths} is too slow to earn room while
+     * writes fill the shards. Both still take memory, so only a bounded amount is let off.
      */
     void park(long change) {
         parked += change;
@@ -207,7 +208,7 @@ final class Admission {
     }
 
     /**
-     * A request of several {@linkplain #finished lengths} is costly to start too, so this turn gives as many slices of writes. Its share
+     * A request of several {@linkplain Request#expectLengths lengths} is costly to start too, so this turn gives as many slices of writes. Its share
      * of the loop must not shrink as turns grow, so it gives half of the time since the lane's last slice, if that is more.
      */
     void lengthen(int lengths) {
@@ -221,20 +222,12 @@ final class Admission {
 
     /** @param served false if the answer was "try again", which says nothing about how much the lane can do */
     void finished(int cost, int answerBytes, boolean served) {
-        finished(cost, answerBytes, served, 1);
-    }
-
-    /**
-     * @param lengths how many times as long as a payment it waits for the shards. Writes fill those until a payment waits for the
-     *        whole horizon, so a slower request would otherwise never earn room
-     */
-    void finished(int cost, int answerBytes, boolean served, int lengths) {
         underWay -= cost;
         if (pacedBytesPerSecond > 0) {
             restedNanos = Math.max(restedNanos, nowNanos) + SECONDS.toNanos(answerBytes) / pacedBytesPerSecond;
         }
         if (!served) return;
-        finishedLately += (double) cost * lengths;
+        finishedLately += cost;
         servedNanos = nowNanos;
     }
 

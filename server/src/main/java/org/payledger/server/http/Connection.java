@@ -356,8 +356,9 @@ final class Connection implements Occupant, Transport.Receiver {
         if (response.status() < 300 && exchange.lane == Lane.NOTIFICATIONS) recognize();
         loop.readClock();
         int bytes = answer(exchange, response);
-        loop.admission(exchange.lane).finished(exchange.cost, bytes, !Problem.isRetryable(response.status()),
-                exchange.lengths);
+        Admission admission = loop.admission(exchange.lane);
+        admission.park(-exchange.parkedCost);
+        admission.finished(exchange.cost, bytes, !Problem.isRetryable(response.status()));
         if (response.status() < 300 && !exchange.lane.grows && !exchange.lane.hasPages()) lastReadBytes = bytes;
         loop.wake();
     }

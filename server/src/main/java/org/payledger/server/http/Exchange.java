@@ -62,8 +62,8 @@ final class Exchange implements Request, Admission.Waiter, BiConsumer<Response, 
     int cost;
     /** When it started. */
     long handledNanos = RequestLog.NEVER;
-    /** See {@link #expectLengths}. */
-    int lengths = 1;
+    /** The part of its cost that takes no room. See {@link #expectLengths}. */
+    int parkedCost;
     /** The answer, if it has to wait for its turn, and the request whose turn is next. */
     @Nullable
     Response response;
@@ -159,8 +159,10 @@ final class Exchange implements Request, Admission.Waiter, BiConsumer<Response, 
 
     @Override
     public void expectLengths(int count) {
-        lengths = count;
-        connection.loop.admission(lane).lengthen(count);
+        Admission admission = connection.loop.admission(lane);
+        admission.lengthen(count);
+        admission.park(cost - parkedCost);
+        parkedCost = cost;
     }
 
     @Override

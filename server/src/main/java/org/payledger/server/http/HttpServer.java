@@ -21,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,12 @@ public final class HttpServer implements AutoCloseable {
     /** Binds the address, or throws the reason why it could not. */
     public HttpServer(Listener listener, Routes routes, Function<EventLoop, Gateway> gateways,
             Authenticator authenticator, PrometheusMeterRegistry registry) throws IOException {
+        this(listener, routes, gateways, authenticator, registry, System::nanoTime);
+    }
+
+    /** @param clock by which its requests wait and time out */
+    HttpServer(Listener listener, Routes routes, Function<EventLoop, Gateway> gateways, Authenticator authenticator,
+            PrometheusMeterRegistry registry, LongSupplier clock) throws IOException {
         this.listener = listener;
         this.router = new Router(routes, registry);
         usage = new Usage(registry);
@@ -68,7 +75,7 @@ public final class HttpServer implements AutoCloseable {
         long memoryBytes = Math.max(LEAST_MEMORY_BYTES, limits.memoryBytes() / workers.size());
         for (IoEventLoop worker : workers) {
             loops.add(new Loop(worker, gateways.apply(worker), new Guard(authenticator), usage, memoryBytes,
-                    limits.roomBytes(), System::nanoTime));
+                    limits.roomBytes(), clock));
         }
         placement = new Placement(
                 loops.stream().map(loop -> new Placement.Load(loop::requestsStarted, loop::multiplexed)).toList());
@@ -123,7 +130,7 @@ public final class HttpServer implements AutoCloseable {
     private void offer(SocketChannel channel, int place, int movesLeft) {
         Loop loop = loops.get(place);
         loop.eventLoop().execute(() -> {
-            boolean hasRoom = !acceptor.isOverLimit() || loop.occupancy().closeQuiet(System.nanoTime());
+            boolean hasRoom = !acceptor.isOverLimit() || loop.occupancy().closeQuiet(loop.nanoTime());
             if (hasRoom || movesLeft == 0) {
                 accept(channel, place, hasRoom || loop.occupancy().evictStranger());
             } else {
@@ -153,7 +160,7 @@ public final class HttpServer implements AutoCloseable {
     }
 
     private void closeStalled(Loop loop) {
-        long now = System.nanoTime();
+        long now = loop.nanoTime();
         loop.occupancy().all().forEach(connection -> connection.closeIfStalled(listener.limits(), now));
     }
 

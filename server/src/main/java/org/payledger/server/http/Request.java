@@ -80,7 +80,10 @@ public sealed interface Request permits Exchange {
      */
     void expectRecords(int count);
 
-    /** Says that it takes this many times as long as a payment, since it calls the shards in turn. To be called as the above. */
+    /**
+     * Says that it takes this many times as long as a payment, since it calls the shards in turn. It then needs no room, so its sender
+     * must have been authenticated. To be called as the above.
+     */
     void expectLengths(int count);
 
     /** Where the items of a batch take their places. Null unless it is a write with an API key. */

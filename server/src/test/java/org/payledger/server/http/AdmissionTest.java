@@ -67,6 +67,11 @@ class AdmissionTest {
         assertThat(admission.hasWaiters()).isTrue();
     }
 
+    /** As {@link Exchange#expectLengths} does. */
+    private int parkedCost() {
+        return lengths > 1 ? COST : 0;
+    }
+
     private void offer(String caller, int count) {
         offer(caller, caller, count);
     }
@@ -83,6 +88,7 @@ class AdmissionTest {
                 @Override
                 public void start() {
                     admission.started(COST);
+                    admission.park(parkedCost());
                     underWay.add(new Started(caller, arrived, millis));
                 }
 
@@ -145,7 +151,8 @@ class AdmissionTest {
             for (int i = 0; i < PEAK && !underWay.isEmpty()
                     && underWay.element().startedMillis + latencyMillis <= millis; i++) {
                 finished.add(underWay.remove());
-                admission.finished(COST, ANSWER_BYTES, true, lengths);
+                admission.park(-parkedCost());
+                admission.finished(COST, ANSWER_BYTES, true);
             }
             eachMillisecond.run();
             admission.startSome();
@@ -222,7 +229,7 @@ class AdmissionTest {
         for (; millis < 10_000; millis += 50) {
             admission.advance(MILLISECONDS.toNanos(50));
             for (; !underWay.isEmpty(); underWay.remove())
-                admission.finished(COST, 0, true, 4);
+                admission.finished(COST, 0, true);
             offer("stripe", 50);
             admission.startSome();
             admission.refuseSome();
@@ -232,7 +239,6 @@ class AdmissionTest {
 
     /** On a cold node that payments saturate, each of an event's four calls takes half a second. */
     @Test
-    @KnownIssue(symptom = "the events that were refused")
     void refusesNoSignedEventWhilePaymentsMakeEachCallSlow() {
         admission = admission(Lane.NOTIFICATIONS);
         lengths = 4;
@@ -353,7 +359,7 @@ class AdmissionTest {
     }
 
     @Test
-    void requestsOfSeveralCallsEarnRoomWhileWritesKeepEachCallWaiting() {
+    void requestsOfSeveralCallsAreNotRefusedWhileWritesKeepEachCallWaiting() {
         admission = admission(Lane.NOTIFICATIONS);
         lengths = 4;
         run(20_000, 800, () -> offer("a", 1));

@@ -7,12 +7,11 @@ import io.netty.handler.codec.http2.Http2Error;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -121,32 +120,20 @@ class Http2Test extends ServerFixture {
         assertThat(slow.answer().body()).isEqualTo("slow");
     }
 
-    /** A server that is short of time refuses part of such a burst, and that part is sent again. */
+    /** The server's time passes only as it works, so the burst is short however slow the machine is. */
     @Test
     void eachOfManyInterleavedRequestsGetsItsOwnAnswer() throws IOException {
+        var nanos = new AtomicLong();
+        clock = () -> nanos.addAndGet(10_000);
         Http2Wire wire = open(start(limits(100, Limits.DEFAULT.memoryBytes(), LONG)));
-        List<Integer> left = IntStream.range(0, Limits.HTTP2_REQUESTS).boxed().toList();
-        while (!left.isEmpty())
-            left = refusedOfInterleaved(wire, left);
+        List<Sent> all = IntStream.range(0, Limits.HTTP2_REQUESTS)
+                .mapToObj(i -> wire.begin("POST", "/echo", false).write("first " + i, false)).toList();
+        for (int i = all.size() - 1; i >= 0; i--)
+            all.get(i).write(" second " + i, true);
+
+        for (int i = 0; i < all.size(); i++)
+            assertThat(all.get(i).answer().body()).isEqualTo("first " + i + " second " + i);
         await(() -> inFlightBytes() < IDLE_BYTES);
-    }
-
-    private static List<Integer> refusedOfInterleaved(Http2Wire wire, List<Integer> numbers) {
-        SequencedMap<Integer, Sent> all = new LinkedHashMap<>();
-        numbers.forEach(i -> all.put(i, wire.begin("POST", "/echo", false).write("first " + i, false)));
-        all.reversed().forEach((i, request) -> request.write(" second " + i, true));
-
-        List<Integer> refused = new ArrayList<>();
-        all.forEach((i, request) -> {
-            Wire.Answer answer = request.answer();
-            if (answer.status() == 429) {
-                assertThat(answer.body()).contains("this node has too many requests");
-                refused.add(i);
-            } else {
-                assertThat(answer.body()).isEqualTo("first " + i + " second " + i);
-            }
-        });
-        return refused;
     }
 
     /** All are open at once. Each ends once the one before is answered, so none waits in line, however slow the machine is. */

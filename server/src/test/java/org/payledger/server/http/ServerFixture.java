@@ -21,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.payledger.server.api.MemoryLedger;
 
@@ -36,6 +37,8 @@ abstract class ServerFixture {
     final BlockingQueue<Request> requests = new LinkedBlockingQueue<>();
     final MemoryLedger ledger = new MemoryLedger(1);
     final AtomicInteger filesServed = new AtomicInteger();
+    /** That of the servers which are started from now on. */
+    LongSupplier clock = System::nanoTime;
     private final List<Wire> wires = new ArrayList<>();
     private final List<HttpServer> servers = new ArrayList<>();
 
@@ -61,13 +64,17 @@ abstract class ServerFixture {
                 .get("/health", Permission.PUBLIC, this::hold)
                 .post("/slow", Permission.WRITE, Logged.NO, this::hold)
                 .post("/v1/slow", Permission.WRITE, Logged.NO, this::hold)
+                .postLarge("/event", Permission.PUBLIC, Logged.NO, request -> {
+                    request.expectLengths(4);
+                    return hold(request);
+                })
                 .stream("/v1/stream", Permission.READ)
                 .list("/page", this::hold);
         try {
             servers.add(new HttpServer(
                     new HttpServer.Listener(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), group, null,
                             limits),
-                    routes, ledger::gateway, keys, registry));
+                    routes, ledger::gateway, keys, registry, clock));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
