@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>org.payledger</groupId>
   <artifactId>payledger</artifactId>
-  <version>0.8.0</version>
+  <version>0.9.0</version>
   <packaging>pom</packaging>
   <description>A sharded, replicated double-entry ledger that applies every payment exactly once.</description>
   <licenses>

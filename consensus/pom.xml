@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.payledger</groupId>
     <artifactId>payledger</artifactId>
-    <version>0.8.0</version>
+    <version>0.9.0</version>
   </parent>
   <artifactId>payledger-consensus</artifactId>
   <description>A shard's replicated log.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.payledger</groupId>
     <artifactId>payledger</artifactId>
-    <version>0.8.0</version>
+    <version>0.9.0</version>
   </parent>
   <artifactId>payledger-node</artifactId>
   <description>A whole node: the cluster's management, the audit, shipping to the archive, and the process.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.payledger</groupId>
     <artifactId>payledger</artifactId>
-    <version>0.8.0</version>
+    <version>0.9.0</version>
   </parent>
   <artifactId>payledger-runtime</artifactId>
   <description>The event loop, through which a node sees time, chance and threads.</description>

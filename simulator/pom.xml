@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.payledger</groupId>
     <artifactId>payledger</artifactId>
-    <version>0.8.0</version>
+    <version>0.9.0</version>
   </parent>
   <artifactId>payledger-simulator</artifactId>
   <description>Machines, disks and a network for tests, whose faults a seed replays exactly.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.payledger</groupId>
     <artifactId>payledger</artifactId>
-    <version>0.8.0</version>
+    <version>0.9.0</version>
   </parent>
   <artifactId>payledger-tools</artifactId>
   <description>The payledger command's entry point, the release archive, and the tests of whole nodes.</description>

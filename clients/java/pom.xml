@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.payledger</groupId>
     <artifactId>payledger</artifactId>
-    <version>0.8.0</version>
+    <version>0.9.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>payledger-client</artifactId>

@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: payledger
-  version: 0.8.0
+  version: 0.9.0
   license: {name: Apache-2.0, identifier: Apache-2.0}
   description: |
     A double-entry ledger that applies every payment exactly once. Any node answers any request.
