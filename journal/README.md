@@ -210,3 +210,8 @@ its test. Those that are still open say so.
 | [A pool on small nodes](a-pool-on-small-nodes.md) | No wait was worth taking out, and the low rates are those of cold code |
 | [Fixed costs](fixed-costs.md) | A shard costs about a core from 200 payments a second on |
 | [Faster growth](faster-growth.md) | No source waits for another, and waiting notices are copied before the pause |
+| [Ending a joint forced quorum](ending-a-joint-force.md) | A survivor fetches only as much as the shards that have obeyed can go on with |
+| [One holder of a charge](one-holder-of-a-charge.md) | A charge confirms at most one payment, whatever names it |
+| [HTTP in the seeds](http-in-the-seeds.md) | Admission, revocation, gentle stops, midnight and `finalize` are simulated |
+| [Events on full disks](events-on-full-disks.md) | Each ordinary event, at one and at ten million accounts |
+| [Weakened promises](weakened-promises.md) | Which were restored, and why the others stay |
