@@ -33,7 +33,7 @@ The rule was to restore each promise that had been weakened only because a run h
 | A takeover writes a fence to its source | That is what stops the old cluster |
 | Stripe needs `api_key` | Thin events and releases can only be decided by a look-up |
 | A late refund can get 402 with a `payments` key | That role may not borrow |
-| With a long backlog, the Java client copies a call after up to 2 s | Copying sooner doubled the load of a node that was only slow |
+| With a long backlog, the Java client copies a call after up to 2 s | Copies would add to the backlog of a node that is only slow |
 | In regions, the order of regions outweighs a processor's speed | A round trip between regions costs more |
 | A key's batches give way to another key's single writes | It is the price of that key's latency |
 | `reconcile` exits with 3 if anything is only excused | With 0, a row that was missing from every report passed |
