@@ -190,19 +190,25 @@ final class CodecTest {
         return lines;
     }
 
+    private static String nameOf(Class<?> type) {
+        return type.getTypeName().replaceAll(".*\\.", "");
+    }
+
     private static String describe(Type type, Set<String> lines) {
         if (type instanceof ParameterizedType list)
             return "[" + describe(list.getActualTypeArguments()[0], lines) + "]";
         Class<?> raw = (Class<?>) type;
         if (raw == Exact.class) return "BigInteger"; // The name under which its encoding was released.
-        String name = raw.getTypeName().replaceAll(".*\\.", "");
+        String name = nameOf(raw);
         if (raw.isEnum()) {
             for (Object constant : raw.getEnumConstants()) {
                 lines.add(name + " " + ((Enum<?>) constant).ordinal() + " = " + constant);
             }
         } else if (raw.isSealed()) {
             for (Class<?> member : raw.getPermittedSubclasses()) {
-                lines.add(name + " " + member.getAnnotation(Tag.class).value() + " = " + describe(member, lines));
+                // A member may hold its own kind.
+                if (lines.add(name + " " + member.getAnnotation(Tag.class).value() + " = " + nameOf(member)))
+                    describe(member, lines);
             }
         } else if (raw.isRecord()) {
             ConstructorChecks.of(raw).ifPresent(digest -> lines.add(name + CHECKS + digest));

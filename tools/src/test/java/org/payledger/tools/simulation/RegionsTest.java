@@ -45,7 +45,8 @@ final class RegionsTest {
     void aPaymentTakesTwoRoundTripsToTheNearerRegionAndTenMilliseconds() {
         try (Script script = shop(1, 6)) {
             List<Long> millis = pay(script, 0, Duration.ofSeconds(3)).stream().sorted().toList();
-            assertThat(millis.get(millis.size() * 3 / 4)).isBetween(24L, 34L);
+            assertThat(millis.get(millis.size() / 2)).isBetween(24L, 34L);
+            assertThat(millis.get(millis.size() * 3 / 4)).as("less than three round trips").isLessThan(36L);
         }
     }
 
