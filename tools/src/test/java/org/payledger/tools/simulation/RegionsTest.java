@@ -50,6 +50,19 @@ final class RegionsTest {
         }
     }
 
+    /** One seed's 150 payments place a quartile only to within a millisecond. */
+    @Test
+    void soDoThreeInFourOnMachinesThatDoNotStumble() {
+        List<Long> millis = new ArrayList<>();
+        for (int seed = 1; seed <= 12; seed++) {
+            try (Script script = shop(seed, 6)) {
+                script.cluster.ids().forEach(id -> script.cluster.machine(id).setStumbles(false));
+                millis.addAll(pay(script, 0, Duration.ofSeconds(3)));
+            }
+        }
+        assertThat(millis.stream().sorted().toList().get(millis.size() * 3 / 4)).isBetween(24L, 34L);
+    }
+
     @ParameterizedTest
     @CsvSource({"1, false", "2, false", "3, false", "4, true", "5, true", "6, true"})
     void theSecondRegionTakesOverWithinASecond(long seed, boolean onlyCutOff) {
