@@ -41,7 +41,7 @@ A sole source is one machine, and whatever checks it runs on that machine. A che
 | Answer nothing without a second source | Exact. But a forced quorum, a shard of one replica, and a death beside a fresh copy would then never serve, and each is promised to |
 
 The test's fault is made by writing a wrong row with a right hash, behind the shard's back. Comparing the store's sums with the shard's digest would catch just that, and no fault of real memory, since the shard makes both from one value. So we did not build it for a sole source.
-[The archive's checkpoints](bugs/checkpoint-holds-a-row-of-its-uploader.md) have that comparison, since there it leads on to a second replica. Here it would pass the test and leave the bug.
+It would pass the test and leave the bug, as it did for [the archive's checkpoints](bugs/checkpoint-holds-a-row-of-its-uploader.md).
 
 A second reading looked for a large object that could be switched off on a sole source. The largest is the cache of recent payments, and a flipped bit there nearly always makes only a miss.
 

@@ -14,15 +14,15 @@
 | Step | Shown by |
 |---|---|
 | The files hold what the store was given | The proof. An uploader with none declines if another voter has one |
-| The store was given only what the shard wrote | A sum of hashes on each side. If they differ, no checkpoint carries a proof either |
 | The shard wrote what another replica's did | That replica has the same digest at a later time, before anything is uploaded |
 
-The middle step catches code that writes behind the shard's back, as the first test does. It catches no fault of memory. The other two are the real gain.
+**Built and taken out.** A sum of hashes on the shard's side and on the store's made the old test pass, since that test writes behind the shard's back. It caught no fault of memory, and a second reader
+said that it only fitted the test. So that test is still expected to fail.
 
-**Tests.** `UntriedRowsTest.theArchiveHoldsNoRowThatOnlyItsUploaderHasThoughItsSumsAddUp` and the two after it. Three older tests there had relied on the second way to get a wrong row into the archive.
+**Tests.** `UntriedRowsTest.norOneThatItsShardHasMadeWrongly` and the one after it. Three older tests there had relied on the second way to get a wrong row into the archive.
 They now keep the sound replica without a proof during that upload, and assert what they did before.
 
-**Cost.** An upload begins up to a second later. Each write adds its hash to two sums, which was not timed.
+**Cost.** An upload begins up to a second later.
 
 **What is left.** The limits of any proof, such as a file that is rewritten with valid checksums. And while no running replica has a proof, as after a restore or an upgrade, one uploads without.
 Waiting for its full check would leave a large ledger with no checkpoint for days.

@@ -12,4 +12,4 @@
 
 **Test.** `VerdictsTest.aChargeThatIsFirstHeardOfAsCollectedMayHaveBeenBookedWhenItWasMade`. One line of `JudgeTest.aChargeThatCameBeforeItsPayment…` demanded "missing" for this very case, and now demands "excused".
 
-**Cost.** The missing row of a card that was authorised in an earlier period gives exit code 3 in place of 4, unless you give `--previous`.
+**Cost.** The missing row of a card that was authorised in an earlier period gives exit code 3 in place of 4, unless a report given with `--previous` reaches back to the authorisation.

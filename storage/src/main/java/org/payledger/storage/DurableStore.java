@@ -74,9 +74,6 @@ public interface DurableStore extends Store, AutoCloseable {
     /** That of the present state. Any thread may ask. */
     Integrity integrity();
 
-    /** The sum of the hashes that have come with {@linkplain #write writes} since it was opened or restored. */
-    long writtenSum();
-
     /** A check for another thread to run. Cheap. */
     Integrity.MemoryCheck checkMemory();
 

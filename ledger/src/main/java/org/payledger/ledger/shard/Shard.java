@@ -39,7 +39,6 @@ public final class Shard {
     private static final byte[] NO_REPLY = new byte[0];
 
     final Components state;
-    private final HotStore rows;
     private final Function<StoreReader, Shard> opener;
     private final Replies replies;
     private final Commands commands;
@@ -60,7 +59,6 @@ public final class Shard {
 
     /** A copy fetches nothing ahead, so it need not recall what it would take for that. */
     private Shard(int number, LedgerRules rules, SlotMap genesis, HotStore rows) {
-        this.rows = rows;
         state = new Components(number, rules, genesis, rows);
         opener = view -> new Shard(number, rules, genesis, new HotStore(new Overlay(view)));
         replies = new Replies(state.header, state.journal, state.payments, state.holds);
@@ -226,11 +224,6 @@ public final class Shard {
      */
     public long digest() {
         return state.header.digest();
-    }
-
-    /** See {@link HotStore#writtenSum}. */
-    public long writtenSum() {
-        return rows.writtenSum();
     }
 
     /** A hash of the replies to commands since the last call, the same on every replica. If it throws, the state is still whole. */

@@ -18,12 +18,11 @@ public final class HotStore extends HotReader implements Store {
     private final Store store;
     /** For the rows of its own making, which come without a hash. */
     private final Store hashing;
-    private long writtenSum;
 
     public HotStore(Store store) {
         super(store);
         this.store = store;
-        hashing = new GuardedStore(this);
+        hashing = new GuardedStore(store);
         if (catalogue.floor() > 0) store.evict(catalogue.floor());
         evictUses();
     }
@@ -91,17 +90,9 @@ public final class HotStore extends HotReader implements Store {
     @Override
     public void write(Table table, byte[] key, int keyLength, byte[] value, int offset, int length, long hash,
             long place) {
-        if (isFrozen(table, key, 0)) {
-            Store.super.write(table, key, keyLength, value, offset, length, hash, place);
-        } else {
-            writtenSum += hash;
+        if (isFrozen(table, key, 0)) Store.super.write(table, key, keyLength, value, offset, length, hash, place);
+        else
             store.write(table, key, keyLength, value, offset, length, hash, place);
-        }
-    }
-
-    /** The sum of the hashes of the rows that it has passed on. */
-    public long writtenSum() {
-        return writtenSum;
     }
 
     @Override

@@ -28,12 +28,7 @@ public final class ShardState {
     private static final Logger LOG = LoggerFactory.getLogger(ShardState.class);
     private static final long QUICKLY_COUNTED_BYTES = 256 << 20;
 
-    public record Open(Shard shard, DurableStore store) {
-        /** Whether the store has taken a row that the shard did not write, and that its digest therefore does not cover. */
-        public boolean hasForeignWrite() {
-            return store.writtenSum() != shard.writtenSum();
-        }
-    }
+    public record Open(Shard shard, DurableStore store) {}
 
     public final StoredFinding finding;
     private final Storage storage;
