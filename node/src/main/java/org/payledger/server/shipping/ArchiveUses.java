@@ -36,7 +36,7 @@ record ArchiveUses(NodeDirectory directory) {
                         .allMatch(identities.stream().map(ArchiveUses::nameOf).toList()::contains);
     }
 
-    private void note(String name) throws IOException {
+    private synchronized void note(String name) throws IOException {
         if (Files.exists(folder().resolve(name))) return;
         Disk.createDirectories(folder());
         Disk.replace(folder().resolve(name), new byte[0]);
