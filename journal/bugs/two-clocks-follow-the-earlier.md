@@ -54,4 +54,4 @@ in both. But the true date is node 0's in the first, and node 1's in the second.
 | 503 only until the gap is under a second again, or only for writes | The same outage. It also fails `besideADeadNodeAClockThatIsSlewedAheadDuringAnOutageFreesNoHoldEarly`, which demands an answer in the second run. Neither known issue would pass, since both demand an answer too |
 | The later clock | It would pass both known issues, and free a hold early in the second run. Keeping the funds is the safer error |
 
-So the two known issues stay, for a bad crystal. A gentle slew has the same effect for now. They ask for the first run's answer, and `besideADeadNodeAClockThatIsSlewedAheadDuringAnOutageFreesNoHoldEarly` for the second's.
+So the two known issues stay, for a bad crystal. A gentle slew has the same effect for now. They ask for the first run's answer, and `besideADeadNodeAClockThatDriftsAheadTakesNoTimeAlong` and `besideADeadNodeAClockThatIsSlewedAheadDuringAnOutageFreesNoHoldEarly` for the second's.

@@ -137,6 +137,14 @@ final class OneWrongClockTest extends LedgerTimeScript {
         assertTimeIsThatOf(cluster, 0);
     }
 
+    /** No node can tell this from the history above, in which the other clock is the right one. */
+    @Test
+    void besideADeadNodeAClockThatDriftsAheadTakesNoTimeAlong() {
+        Cluster cluster = withTwoClocksApartBy(Duration.ZERO);
+        slew(cluster, 0, 8);
+        assertTimeIsThatOf(cluster, 1);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 2})
     void besideTwoDeadNodesOfFiveOneFastClockBarsNoCapture(int fast) {
