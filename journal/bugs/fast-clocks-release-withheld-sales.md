@@ -47,4 +47,5 @@ released up to a day late. Time for which all machines were suspended is a leap 
 **What no shard can tell.** If all of a shard's machines are off when their clocks leap, that looks exactly like a longer stop.
 So it does to the survivor of a forced quorum that was off meanwhile. In the simulation, a survivor that had lost power missed a leap of three days, which only the two lost replicas had logged. Once it was forced and the wrong
 date confirmed, its sales were three days older. One that had only been killed kept them, by its monotonic clock. The first sees just what it would after a real stop of three days with two disks destroyed, where the money is due.
-Taking that time for a leap would withhold money after every such disaster, with no wrong clock. Other shards that saw the leap could tell it during the mending, which was not built.
+Taking that time for a leap would withhold money after every such disaster, with no wrong clock. Where another shard saw the leap, the two histories do differ, so that case is **open** (`LeapsAndRestartsTest.aForcedSurvivorThatWasOff…`). The mending
+could bring that shard's leaps as a move does, with `FalseTime.allowFor`. That needs a new query and command, and was not tried.

@@ -13,7 +13,9 @@ import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Operation;
 import org.payledger.ledger.model.PayoutTerms;
+import org.payledger.ledger.model.SlotMap;
 import org.payledger.server.cluster.ClusterMap;
+import org.payledger.testkit.KnownIssue;
 
 /** A shop with a delay of two days has just sold, and the clocks are three days later. */
 final class LeapsAndRestartsTest extends LedgerTimeScript {
@@ -96,6 +98,24 @@ final class LeapsAndRestartsTest extends LedgerTimeScript {
         cluster.ids().forEach(id -> cluster.machine(id).kill());
         cluster.scheduler.runFor(Duration.ofDays(1));
         assertThat(delayedOnceConfirmed(started(cluster))).isZero();
+    }
+
+    @Test
+    @KnownIssue(symptom = "released early")
+    void aForcedSurvivorThatWasOffLearnsOfALeapFromAnotherShard() {
+        Cluster cluster = sold(started(Plan.calm(6, 3, 2)));
+        int home = cluster.map().slots().shardOf(SlotMap.slotOf("shop"));
+        List<Integer> holders = cluster.map().holdersOf(home);
+        cluster.machine(holders.getFirst()).losePower();
+        cluster.scheduler.runFor(Duration.ofSeconds(3));
+        shiftClocks(cluster, LEAP);
+        cluster.scheduler.runFor(Duration.ofSeconds(5));
+        holders.forEach(id -> cluster.machine(id).kill());
+        cluster.start(holders.getFirst());
+        cluster.scheduler.runFor(Duration.ofSeconds(10));
+        cluster.requestForce(holders.getFirst(), home, cluster.stopped());
+        cluster.demand("the mending", cluster::isMended);
+        assertThat(delayedOnceConfirmed(cluster)).as("released early").isEqualTo(10);
     }
 
     private static void assertAStopCountsAcross(Cluster cluster, UnaryOperator<ClusterMap> change) {
