@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.io.IOException;
 import java.math.BigInteger;
@@ -55,6 +56,7 @@ import tools.jackson.databind.JsonNode;
 @Isolated
 class BackupTest {
     private static final int CUSTOMERS = 40;
+    private static final boolean HAS_TIME_DAEMON = TimeDaemon.read().isPresent();
     private static final int ROUND = 20;
 
     @TempDir
@@ -75,8 +77,7 @@ class BackupTest {
     }
 
     private static void aCaptureWaitsForACheckOfTheClocks(TestCluster restored, LedgerClient ledger, String hold) {
-        // A time daemon on this machine would make the check by itself.
-        if (TimeDaemon.read().isEmpty()) onlyARightClockPassesTheCheck(ledger);
+        if (!HAS_TIME_DAEMON) onlyARightClockPassesTheCheck(ledger);
         restored.run("cluster", "advance-time");
         ledger.captureHold("capture", hold, new Capture(1, 0)).join().orThrow();
     }
@@ -180,6 +181,7 @@ class BackupTest {
                     paid.values().stream().filter(payment -> payment.created().isAfter(asOf)).findAny().orElseThrow());
             aBackupFromAfterAJumpOfTheClocksIsNotTakenForTheNewest(restored);
         }
+        assumeFalse(HAS_TIME_DAEMON, "all else has passed, but a time daemon has checked the clocks for the operator");
     }
 
     @Test

@@ -27,8 +27,12 @@ record KeyExpiry(Cluster cluster, Callers callers, RandomGenerator random) {
             if (age.compareTo(life.plus(ALLOWANCE)) > 0) throw new AssertionError("A key is still known after " + age);
             if (random.nextInt(4) == 0) restartANode();
             if (age.isZero() && random.nextBoolean()) {
-                stopAllForDays();
-                paidNanos += STOP.toNanos();
+                if (random.nextBoolean()) {
+                    stopAllForDays();
+                    paidNanos += STOP.toNanos();
+                } else {
+                    confirmAFalseLeap();
+                }
             }
             cluster.scheduler.runFor(STEP);
             latest = callers.await(pay);
@@ -45,6 +49,14 @@ record KeyExpiry(Cluster cluster, Callers callers, RandomGenerator random) {
         int id = random.nextInt(cluster.plan.nodes());
         cluster.machine(id).kill();
         cluster.start(id);
+    }
+
+    /** Two faults: all clocks are set days ahead during a restart, and the operator confirms them. */
+    private void confirmAFalseLeap() {
+        cluster.ids().forEach(id -> cluster.machine(id).kill());
+        cluster.ids().forEach(id -> cluster.machine(id).shiftClock(STOP));
+        cluster.ids().forEach(cluster::start);
+        DateConfirmation.giveByMistake(cluster);
     }
 
     /** Ledger time follows this once it is confirmed, but no replica has seen it pass. */
