@@ -19,7 +19,7 @@ every lookout. So it no longer holds up that lineage, and still warns any older 
 | The earlier survivor sets its files aside and joins | If it is in truth the later one, that discards its payments with no operator's word |
 | It answers as an empty learner would | Commits and reads need that answer too, so it would have to play a whole replica |
 
-**Test.** `ReturningNodesTest.aShardRecoversFromALossOfPowerBesideAnEarlierSurvivorThatWasForcedMoreOften`, and the two after it.
+**Test.** `ReturningNodesTest.aShardRecoversFromALossOfPowerBesideAnEarlierSurvivorThatWasForcedMoreOften`, and the three after it.
 
 **Cost.** A survivor that has yielded needs a force request if the other nodes are then given up. The shard still waits for an empty disk if the earlier survivor starts only after the loss of power, since nothing then tells it
 from a later one on a slow clock. So it does if the power fails in the round trip for which that node is a learner again.

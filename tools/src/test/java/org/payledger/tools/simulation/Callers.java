@@ -27,6 +27,9 @@ import org.payledger.tools.chaos.load.Recorder;
 final class Callers implements Caller {
     private static final Reply REFUSED = Reply.none("the connection was refused");
     private static final Reply TIMED_OUT = Reply.none("timed out");
+    /** A seed with pages of four rows took 1,620 reads, of 110 ms on average. */
+    private static final int MOST_READS = 4_000;
+    private static final Duration MEAN_READ = Duration.ofMillis(150);
     private static final Duration LONGEST_READ = Duration.ofSeconds(10);
     private static final Duration LONGEST_LIST = Duration.ofMinutes(10);
     /** They take a few seconds. */
@@ -177,14 +180,18 @@ final class Callers implements Caller {
         }
     }
 
-    /** Across regions, reads that follow one another take minutes in all. So each is bounded instead, and far more tightly. */
+    /** Across regions, reads that follow one another take minutes in all. So their number, their mean and each one are bounded instead. */
     void awaitChain(String what, BooleanSupplier done) {
-        long end = scheduler.nowNanos() + LONGEST_LIST.toNanos();
-        while (ledger.isStretched() && !done.getAsBoolean() && scheduler.nowNanos() < end) {
+        long beganNanos = scheduler.nowNanos();
+        int before = recorder.exchanges().size();
+        while (ledger.isStretched() && !done.getAsBoolean()) {
             List<Call> waiting = List.copyOf(open);
             scheduler.runUntil(done, LONGEST_READ);
-            if (waiting.stream().anyMatch(open::contains))
-                throw new AssertionError("Progress is broken: waited for one read of " + what);
+            int reads = recorder.exchanges().size() - before;
+            Duration took = Duration.ofNanos(scheduler.nowNanos() - beganNanos);
+            if (waiting.stream().anyMatch(open::contains) || reads > MOST_READS
+                    || took.compareTo(Duration.ofMinutes(2).plus(MEAN_READ.multipliedBy(reads))) > 0)
+                throw new AssertionError("Progress is broken: " + what + " has taken " + reads + " reads and " + took);
         }
         ledger.demand(what, done);
     }

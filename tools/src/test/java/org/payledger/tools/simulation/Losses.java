@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.cluster.api.ClusterStatus;
 import org.payledger.server.host.ShardHost;
 import org.payledger.simulator.SimulatedProcess;
 
@@ -131,13 +132,16 @@ final class Losses {
                 && differsFromTheOnlyOther(node, node.map().neighboursOf(node.id));
     }
 
-    /** The same among the voters of a shard that it leads, which it can give no time. */
+    /** The same among the voters of a shard that it leads, which it can give no time. Its status must say so. */
     private boolean leadsATiedShard(NodeProcess node) {
         return node.hosts().stream().filter(ShardHost::leads).anyMatch(host -> {
             ReplicaStatus status = host.replica().status();
             return differsFromTheOnlyOther(node, status.members()) && node.node().clock()
                     .microsFor(node.map(), host.number(), status.members(), status.forcedQuorums() > 0).isEmpty();
-        });
+        }) && ClusterStatus
+                .of(node.map(), node.report(), node.node().clock().dateMicros(),
+                        cluster.running().stream().map(NodeProcess::report).toList(), null)
+                .problems().stream().anyMatch(problem -> problem.contains("nothing shows which is right"));
     }
 
     private boolean differsFromTheOnlyOther(NodeProcess node, List<Integer> among) {
