@@ -27,6 +27,9 @@ Otherwise a survivor that was given up could have a sound shard cut back.
 **A wrong guess.** If the search for that state failed, the first version went on with the ordinary fetch, since the replica could always go back later. The damage that stops the search stops that too. One of the first 60 seeds showed it
 once their operator killed the later survivor on purpose. A fetch now takes no state that does not fit.
 
+**Two shards that have yet to obey** must fit each other too, which two more of those 300 seeds showed. Stopping each at its next move would lose payments where both archives have that move. So a replica that has been refitted
+answers as a dependant itself, and a second command takes the other back. A third seed showed a replica that inherited the ids from a dependant which it could never go with, so that its refusal gave the wrong advice.
+
 ## What it costs
 
 - The payments after the move are lost, though the archive has them. The operator had given them up with `--archive none`, and the command says so again.
@@ -38,7 +41,6 @@ once their operator killed the later survivor on purpose. A fetch now takes no s
 
 - Lost nodes that reach neither the forced shard nor a fence cannot tell this from a loss of power, and serve. The forced shard is then stranded as before (`PartedForceRequestsTest`).
 - With no archive, no other replica can take a lost survivor's place.
-- Two shards that have both yet to obey are not made to fit each other. If one fetches a move between them that the other's archive lacks, a restore is left. Stopping every such fetch at the next move would lose payments in the usual case, in which both archives have it.
 - Only milestones are compared. A dependant that was a deposed leader may have kept an entry which the fetched log contradicts, and its mending then strands it. No seed has shown that.
 
 ## Two waits that we left

@@ -3,10 +3,13 @@ package org.payledger.server.cluster;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.payledger.codec.Codec;
+import org.payledger.consensus.Arbiter.History;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.recovery.Dependants;
@@ -25,6 +28,8 @@ import org.payledger.server.host.ShardHost;
 public final class DependantsSurvey {
     private record Found(List<Milestones> all) {}
 
+    private record StandIn(History history, Dependants dependants) {}
+
     private static final Codec<Found> FOUND = Codec.of(Found.class);
     private static final long DIRECT_MILLIS = 1_000;
     private static final long ROUTED_MILLIS = 3_000;
@@ -32,6 +37,7 @@ public final class DependantsSurvey {
     private final ClusterContext node;
     private final Network network;
     private final Hosts hosts;
+    private final Map<Integer, StandIn> standIns = new ConcurrentHashMap<>();
     /** The node's replicas share one round of calls. It belongs to the cluster's loop. */
     private CompletableFuture<List<Milestones>> round = completedFuture(List.of());
 
@@ -61,14 +67,23 @@ public final class DependantsSurvey {
         });
     }
 
+    /** Says that a replica is to end the forced quorum of its shard's dependants, and can get no more of its log. */
+    public void standIn(ShardHost host, Dependants dependants) {
+        standIns.put(host.number(), new StandIn(host.replica().appliedLog().history(), dependants));
+    }
+
     CompletableFuture<byte[]> answer() {
-        List<ShardHost> forced = hosts.all().stream().filter(host -> {
-            ReplicaStatus status = host.replica().status();
-            return status.forcedQuorums() > 0 && (status.leader() == ReplicaStatus.NO_LEADER || host.isUnsound());
-        }).toList();
-        return gather(forced,
-                host -> host.milestonesAtEnd().thenApply(own -> Dependants.mayInclude(own) ? List.of(own) : List.of()))
-                .thenApply(all -> FOUND.encode(new Found(all)));
+        return gather(List.copyOf(hosts.all()), this::answerOf).thenApply(all -> FOUND.encode(new Found(all)));
+    }
+
+    private CompletableFuture<List<Milestones>> answerOf(ShardHost host) {
+        ReplicaStatus status = host.replica().status();
+        boolean isLed = status.leader() != ReplicaStatus.NO_LEADER;
+        StandIn standIn = standIns.computeIfPresent(host.number(),
+                (_, noted) -> isLed || !noted.history.equals(host.replica().appliedLog().history()) ? null : noted);
+        if (standIn != null) return host.milestonesAtEnd().thenApply(own -> List.of(standIn.dependants.joinedBy(own)));
+        if (status.forcedQuorums() == 0 || (isLed && !host.isUnsound())) return completedFuture(List.of());
+        return host.milestonesAtEnd().thenApply(own -> Dependants.mayInclude(own) ? List.of(own) : List.of());
     }
 
     private CompletableFuture<List<Milestones>> askAll(ClusterMap map) {

@@ -92,7 +92,7 @@ final class Copies {
                         check.misfits().remove(shard);
                         var fetch = new Fetch(loop, maps, room, host, found, request, work, news);
                         return bringUp(new Job(host, asked.terms(), fetch,
-                                new Refit(found, check, fetch, directory.consensus()), news));
+                                new Refit(dependants, found, check, fetch, directory.consensus()), news));
                     })));
         }).exceptionally(failure -> {
             ArchiveSettings settings = maps.current().archive();

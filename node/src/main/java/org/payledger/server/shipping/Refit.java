@@ -1,7 +1,5 @@
 package org.payledger.server.shipping;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -12,6 +10,7 @@ import org.payledger.ledger.protocol.Milestones;
 import org.payledger.runtime.Loop;
 import org.payledger.server.archive.LastState;
 import org.payledger.server.cluster.Chore;
+import org.payledger.server.cluster.DependantsSurvey;
 import org.payledger.server.host.ShardHost;
 import org.payledger.server.shipping.ArchiveCheck.Need;
 import org.payledger.server.shipping.ArchiveTerms.Preference;
@@ -22,7 +21,7 @@ import org.payledger.server.shipping.ArchiveTerms.Preference;
  *
  * @param consensus the node's directory of logs
  */
-record Refit(Dependants dependants, ArchiveCheck check, Fetch fetch, Path consensus) {
+record Refit(DependantsSurvey survey, Dependants dependants, ArchiveCheck check, Fetch fetch, Path consensus) {
     /** It comes before the fetch of a log, which then takes nothing that does not fit. */
     CompletableFuture<?> within(LastState end, ArchiveTerms terms) {
         LastState state = end.withCheckpoint().orElse(null);
@@ -48,12 +47,15 @@ record Refit(Dependants dependants, ArchiveCheck check, Fetch fetch, Path consen
     /** Lets a replica that has all it needs of the archive stand in for the copy on which they have counted, if it fits. */
     CompletableFuture<?> inherit() {
         if (dependants.all().isEmpty()) return Chore.DONE;
-        return own().thenComposeAsync(own -> own.filter(each -> dependants.misfitOf(each).isEmpty()).isEmpty()
-                ? completedFuture(false)
-                : check.loop().offload(Loop.Workers.URGENT, () -> {
-                    Consensus.inheritForceRequests(consensus, dependants.shard(), dependants.forceRequests());
-                    return true;
-                }), check.loop());
+        return own().thenComposeAsync(own -> {
+            List<Long> ids = own.filter(each -> dependants.misfitOf(each).isEmpty()).map(dependants::forceRequestsFor)
+                    .orElse(List.of());
+            if (ids.isEmpty()) return Chore.DONE;
+            return check.loop().offload(Loop.Workers.URGENT, () -> {
+                Consensus.inheritForceRequests(consensus, dependants.shard(), ids);
+                return true;
+            }).thenRun(() -> survey.standIn(fetch.host(), dependants));
+        }, check.loop());
     }
 
     private void giveUp(LastState state, LastState end, String misfit) {

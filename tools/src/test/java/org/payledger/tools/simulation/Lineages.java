@@ -71,6 +71,8 @@ final class Lineages {
         int forcedQuorums;
         int survivor = -1;
         long forkedNanos = Long.MIN_VALUE;
+        /** The shards that were forced together with it, until it has been mended. */
+        final Set<Integer> together = new HashSet<>();
         /** Whether it was given up, and has been the latest again since. */
         boolean isRevived;
 
@@ -142,6 +144,7 @@ final class Lineages {
         if (branch.slots != null && losesASlot(leader.shard(), shard.slots(), branch.slots))
             note(branch, leader, Fate.LACKS_AN_ARRIVAL, index);
         if (shard.forcedQuorums() > branch.forcedQuorums) note(branch, leader, Fate.LACKS_A_FORCING, index);
+        if (shard.isSound()) branch.together.clear();
         branch.slots = shard.slots();
         branch.forcedQuorums = shard.forcedQuorums();
     }
@@ -185,19 +188,32 @@ final class Lineages {
     }
 
     /**
-     * How far a copy's lineage had got when another shard made the first move of slots that it has since lost, or the greatest number. No
-     * entry up to there can remember that move.
+     * How far a copy's lineage had got when a shard that was forced with its own, and still waits for it, made the first move of slots
+     * that it has since lost. No entry up to there can remember that move. With no such move, it is the greatest number.
      */
     long lastIndexBeforeALostMove(Holder copy) {
         Branch own = branchOf(copy, logOf(copy).lineage());
         return milestones.stream()
                 .filter(move -> move.shard != copy.shard() && move.lack != Fate.LACKS_A_FORCING
-                        && move.nanos > own.forkedNanos && latest.containsKey(move.shard)
-                        && !Objects.requireNonNull(latest.get(move.shard)).milestones.contains(move))
+                        && move.nanos > own.forkedNanos
+                        && (isLostBeside(copy.shard(), move)
+                                || (countedOn.containsKey(copy.shard()) && isAboutToBeLost(move))))
                 .mapToLong(move -> own.reached.entrySet().stream()
                         .filter(step -> step.getKey() < Long.MAX_VALUE && step.getValue() < move.nanos)
                         .mapToLong(Map.Entry::getKey).max().orElse(0))
                 .min().orElse(Long.MAX_VALUE);
+    }
+
+    private boolean isLostBeside(int shard, Milestone move) {
+        Branch present = latest.get(move.shard);
+        return present != null && present.together.contains(shard) && !present.milestones.contains(move);
+    }
+
+    /** Whether an obeyed force request has counted on its shard, and a copy that runs and may end that forced quorum lacks it. */
+    private boolean isAboutToBeLost(Milestone move) {
+        return countedOn.containsKey(move.shard) && cluster.running().stream()
+                .filter(node -> node.status(move.shard) != null)
+                .anyMatch(node -> missingFrom(new Holder(node.id, move.shard)).anyMatch(move::equals));
     }
 
     private Stream<Milestone> missingFrom(Holder copy) {
@@ -383,6 +399,11 @@ final class Lineages {
         branch.parent = forceRequest.from;
         branch.survivor = copy.node();
         branch.forkedNanos = now();
+        latest.forEach((shard, other) -> {
+            if (other.forkedNanos > forceRequest.givenNanos) branch.together.add(shard);
+        });
+        undecided.keySet().stream().map(Holder::shard).filter(shard -> cluster.leadersOf(shard).isEmpty())
+                .forEach(branch.together::add);
         branch.forcedQuorums = lineage.forcedQuorums() - 1;
         forceRequest.held.stream().filter(kept -> kept.entry == null || kept.entry.index() <= lineage.fromIndex())
                 .forEach(branch.milestones::add);

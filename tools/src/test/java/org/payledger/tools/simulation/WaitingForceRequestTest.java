@@ -3,6 +3,9 @@ package org.payledger.tools.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.payledger.consensus.ForceRequest;
 import org.payledger.ledger.model.SlotMap;
@@ -71,6 +74,46 @@ final class WaitingForceRequestTest {
             script.forceWithMap(3 * late, late);
             cluster.demand("the mending", cluster::isMended);
         }
+    }
+
+    /** The new shard has to stop short of a move from the forced one. The third then remembers later moves that the new one lacks. */
+    @Test
+    void twoShardsThatHaveYetToObeyComeToFitEachOtherToo() throws IOException {
+        try (var archive = new ArchiveScript(Plan.calm(3, 3, 2))) {
+            Script script = archive.script;
+            Cluster cluster = archive.cluster;
+            archive.depositAndShip();
+            script.change(0, map -> map.withShards(3));
+            cluster.demand("the first move", () -> cluster.map().slots().shards() == 3);
+            script.kill(2);
+            cluster.demand("the other moves", () -> cluster.map().areSlotsEven());
+            archive.depositAndShip();
+            script.kill(0, 1);
+            script.start(2);
+
+            script.terms = ArchiveTerms.WITHOUT;
+            script.requestForceWithMap(2, 0, 1, 2);
+            assertThat(cluster.scheduler.runUntil(() -> unforcedOn(cluster, 2).size() < 3, Duration.ofSeconds(30)))
+                    .isTrue();
+            script.kill(2);
+            List<Integer> late = unforcedOn(cluster, 2);
+            assertThat(late).hasSize(2).contains(2);
+            script.start(2);
+            script.runFor(8);
+
+            script.prefer(null);
+            for (int shard : List.of(late.getFirst(), 2, late.getFirst()))
+                archive.fetchCopy(2, shard);
+            script.forceWithMap(2, 0, 1, 2);
+            cluster.demand("the mending", cluster::isMended);
+            assertThat(script.balance("ann")).isOne();
+        }
+    }
+
+    private static List<Integer> unforcedOn(Cluster cluster, int node) {
+        return IntStream.range(0, cluster.map().placements().size())
+                .filter(shard -> cluster.lineages.logOf(new Holder(node, shard)).lineage().forcedQuorums() == 0).boxed()
+                .toList();
     }
 
     private static boolean wasForced(Cluster cluster, int shard) {

@@ -2,7 +2,9 @@ package org.payledger.ledger.gateway.recovery;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.payledger.ledger.protocol.Forcing;
 import org.payledger.ledger.protocol.Milestones;
@@ -25,16 +27,28 @@ public record Dependants(int shard, List<Milestones> all) {
                 .toList());
     }
 
-    /** The ids of the force requests on which they have counted. */
-    public List<Long> forceRequests() {
-        return all.stream().flatMap(other -> forcingsOf(shard, other)).filter(Forcing::isForceRequest).map(Forcing::id)
-                .distinct().toList();
+    /** The ids of the force requests for which a state may stand in. */
+    public List<Long> forceRequestsFor(Milestones state) {
+        return waitingFor(state).flatMap(other -> forcingsOf(shard, other)).filter(Forcing::isForceRequest)
+                .map(Forcing::id).distinct().toList();
     }
 
-    /** Why a state does not fit, as a clause. */
+    /** A state that has all that it can get of its log, as the dependant that it now is of the other shards which have yet to obey. */
+    public Milestones joinedBy(Milestones state) {
+        Stream<Forcing> counted = all.stream().flatMap(other -> other.forcings().stream())
+                .filter(Forcing::isForceRequest);
+        return new Milestones(shard, state.isCopy(), state.recovery(),
+                Stream.concat(state.forcings().stream(), counted).distinct().toList(), state.handovers(), state.moves(),
+                state.isEnding(), state.older());
+    }
+
+    /** Why a state does not fit, as a clause. It need fit only one replica of each shard. */
     public Optional<String> misfitOf(Milestones state) {
-        return waitingFor(state).flatMap(other -> new Lacks(other).first(List.of(state)).stream()
-                .map(missing -> "shard " + other.shard() + " was forced together with this one, and lacks " + missing))
+        Map<Integer, Optional<String>> lacks = new TreeMap<>();
+        waitingFor(state).forEach(other -> lacks.merge(other.shard(), new Lacks(other).first(List.of(state)),
+                (one, next) -> one.isEmpty() ? one : next));
+        return lacks.entrySet().stream().flatMap(other -> other.getValue().stream()
+                .map(missing -> "shard " + other.getKey() + " was forced together with this one, and lacks " + missing))
                 .findFirst();
     }
 
