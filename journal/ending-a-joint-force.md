@@ -52,3 +52,24 @@ We kept the wait, since it risks no payment.
 
 **The last copy that missed a forced quorum** still cannot be forced. It may hold committed entries that the first survivor lacked, and the other shards' mendings have since freed those keys. Only a tail can be cut, and no shard keeps where the first
 survivor's log ended once its fence has expired. So nothing shows that the copy is merely older. This was reasoned out and not built again, after [the earlier attempt](one-history.md).
+
+## Seeds
+
+All ran on one core each of a busy machine. In the **harsh** runs the operator kills the other survivors as soon as one has obeyed. That operator is not in the simulation.
+
+| Code | Seeds | Passed | Failed | Core-seconds each |
+|---|---|---|---|---|
+| ff9906f5a | Losses from 130051000000 | 593 | 7 | 2.5 |
+| ff9906f5a | Restores from 130052000000 | 398 | 2 | 1.7 |
+| The first version | Losses from 130053000000 | 400 | 0 | 2.6 |
+| The first version | Restores from 130054000000 | 500 | 0 | 1.5 |
+| The first version | Harsh losses from 130055000000 | 295 | 5 | 3.6 |
+| About d77886d6b | Losses from 130056000000 | 110 | 0 | 3.7 |
+| About d77886d6b | Harsh restores from 130057000000 | 169 | 1 | 2.6 |
+| With every fix | Losses from 130059000000 | 140 | 0 | 3.8 |
+| With every fix | Harsh restores from 130058000000 | 220 | 0 | 2.5 |
+
+Of the first nine failures, two were [tied clocks](bugs/status-misses-a-tie-within-a-shard.md) and one [a damaged checkpoint](bugs/damaged-checkpoint-beyond-the-log.md). In six the judge held a restored ledger's leaps against its new machines' clocks.
+Four of the harsh failures are told of above. In the fifth the operator chose the wrong `--prefer`, and in the sixth it kept stopping the survivor that it should have forced. Each change shifts the seeds, so the scripted tests are the evidence for those fixes.
+
+The judges of [the five other seeds that failed in 0.8.0](fault-runs-of-0.8.0.md#seeds) are mended too. In 94001000424 the decline was true: the slots arrived in entry 36, in the very turn in which a leap of the clock deposed that leader, and the judge looked only at leaders.
