@@ -214,6 +214,12 @@ They get a quarter only while some request has waited its whole two seconds.
 The goal is met in each run, narrowly. The ranges overlap if the disturbed runs count, and the client met it before. **The price is that more of such a flood gets no answer, and waits in its sender.**
 Callers that send one request at a time on each of 2,048 connections were not refused at all by a lone node, since they can have so few waiting. It served its whole capacity (one run, on a busy machine).
 
+### A refusal for every request
+
+`AdmissionTest.givesEachRequestOfALargeFloodAnAnswerOrARefusalOfItsOwn` stays an expected failure, and no share of the time can make it pass. It offers 300,000 requests, of which at most 60,000 can be served
+in its 6 s. Refusing the other 240,000 at 25 µs each takes all 6 s. `answersAllOfALargeFloodWithinThreeSeconds` offers the same flood, and demands that refusals take under 0.9 s of the first three.
+Any node has a rate beyond which it cannot even read what it is sent. Only cheaper refusals would move that rate, and their profile was flat.
+
 ## Pacing by bytes
 
 The scans' rest depended on their latency, and the feed and backups had none. Each lane of pages now has a rate of bytes while its loop serves writes, and pages of

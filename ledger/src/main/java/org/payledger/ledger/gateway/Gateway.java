@@ -19,6 +19,7 @@ import org.payledger.ledger.gateway.accounts.Invitations;
 import org.payledger.ledger.gateway.accounts.Payable;
 import org.payledger.ledger.gateway.accounts.Payables;
 import org.payledger.ledger.gateway.accounts.PrerequisiteFetcher;
+import org.payledger.ledger.gateway.accounts.SharedSweeps;
 import org.payledger.ledger.gateway.accounts.SubAccount;
 import org.payledger.ledger.gateway.accounts.SubAccountReads;
 import org.payledger.ledger.gateway.calls.Calls;
@@ -98,6 +99,7 @@ public final class Gateway {
     private final IntSupplier switchedOn;
     private final Ids ids;
     private final LostIds lostIds;
+    private final SharedSweeps sharedSweeps;
     private final BalanceReads reads;
     private final KeyedRequests keyed;
     private final Snapshots snapshots;
@@ -119,7 +121,8 @@ public final class Gateway {
         ids = new Ids(rules);
         calls = new Calls(port, map);
         spans = new SubAccountReads(calls);
-        reads = new BalanceReads(port, calls, spans);
+        sharedSweeps = new SharedSweeps(port, calls, spans);
+        reads = new BalanceReads(calls, spans, sharedSweeps);
         Invitations invitations = new Invitations(calls, rules.idleMicros());
         fetcher = new PrerequisiteFetcher(calls, spans, invitations, this::clusterVersion);
         lostIds = new LostIds(calls, rules);
@@ -300,7 +303,7 @@ public final class Gateway {
 
     /** Answers what another gateway gave to {@link ShardPort#delegate}. */
     public CompletableFuture<byte[]> sweep(byte[] request) {
-        return reads.serve(request);
+        return sharedSweeps.serve(request);
     }
 
     /** Empty if the account did not exist then. */

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.payledger.ledger.gateway.accounts.BalanceReads;
+import org.payledger.ledger.gateway.accounts.SharedSweeps;
 import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Fact;
@@ -178,7 +178,7 @@ final class SweepsTest extends LedgerScript {
         var gateway = new Gateway(port, LedgerRules.defaults(1), () -> SlotMap.even(4));
         world.await(gateway.account(shop));
         List<CompletableFuture<byte[]>> reads = Stream.generate(() -> gateway.sweep(port.delegated))
-                .limit(BalanceReads.MAX_SWEPT_PARTS / 4).toList();
+                .limit(SharedSweeps.MAX_SWEPT_PARTS / 4).toList();
         assertThat(reads).noneMatch(CompletableFuture::isDone);
         assertThatThrownBy(() -> gateway.sweep(port.delegated).getNow(port.delegated))
                 .isInstanceOfSatisfying(Unavailable.class, refusal -> assertThat(refusal.overloaded()).isTrue());

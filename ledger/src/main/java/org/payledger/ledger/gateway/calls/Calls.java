@@ -33,7 +33,7 @@ public final class Calls {
     private static final int MAX_FRAME_CALLS = 1024;
     /** With the pauses of {@link #pause}, a slot may be between shards for about two seconds. */
     private static final int MAX_HOPS = 45;
-    private static final int MAX_PAUSE_MILLIS = 50;
+    private static final Backoff PAUSES = new Backoff(1, 50);
     private static final int MAX_SWEEPS = 100;
 
     private static final int ACCESSES = ShardPort.Access.values().length;
@@ -385,7 +385,7 @@ public final class Calls {
     public CompletableFuture<Boolean> pause(int tries) {
         if (tries < 2) return completedFuture(true);
         CompletableFuture<Boolean> waited = new CompletableFuture<>();
-        port.after(Math.min(MAX_PAUSE_MILLIS, 1L << Math.min(tries - 2, 6)), () -> waited.complete(true));
+        port.after(PAUSES.millis(tries - 2), () -> waited.complete(true));
         return waited;
     }
 

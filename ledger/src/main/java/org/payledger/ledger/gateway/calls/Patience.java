@@ -10,15 +10,14 @@ import org.payledger.ledger.protocol.Reply;
  * answers of all the others, and the caller's retry would ask them again.
  */
 public final class Patience<T> {
-    private static final long FIRST_PAUSE_MILLIS = 25;
-    private static final long LONGEST_PAUSE_MILLIS = 400;
+    private static final Backoff PAUSES = new Backoff(25, 400);
     /** From the first refusal. */
     private static final long PATIENCE_MILLIS = 2_000;
 
     private final Calls calls;
     private final Supplier<CompletableFuture<T>> read;
     private final CompletableFuture<T> result = new CompletableFuture<>();
-    private long pauseMillis;
+    private int pauses;
     private boolean over;
 
     private Patience(Calls calls, Supplier<CompletableFuture<T>> read) {
@@ -43,9 +42,8 @@ public final class Patience<T> {
             } else if (over || !(failure instanceof Unavailable unavailable && unavailable.overloaded())) {
                 result.completeExceptionally(failure);
             } else {
-                if (pauseMillis == 0) calls.after(PATIENCE_MILLIS, () -> over = true);
-                pauseMillis = Math.clamp(2 * pauseMillis, FIRST_PAUSE_MILLIS, LONGEST_PAUSE_MILLIS);
-                calls.after(pauseMillis, this::ask);
+                if (pauses == 0) calls.after(PATIENCE_MILLIS, () -> over = true);
+                calls.after(PAUSES.millis(pauses++), this::ask);
             }
         });
     }
