@@ -15,6 +15,9 @@ The batch fetches those with a replay, as many at a time as fit in 512 KB.
 | A budget for each frame of replies | Frames mix batches, and a batch has frames on every shard, so it would bound nothing |
 | Read each record's size first | Every batch would pay one more round trip |
 
+**A second fix.** An independent tester, a model, saw applied items get 429 beside a slow disk, since their replays stood in the shard's line again. A replay now counts as admitted,
+and gets 503 if it still fails (`LongAnswersTest.anItemThatWasAppliedNeverGets429`).
+
 **Tests.** `SilentShardTest.aBatchOfSmallCapturesTakesFewRoundTrips` failed before. `LongAnswersTest.largeRecordsAfterManySmallOnesComeAFewAtATime` guards the bound, and
 `recordsOfAKilobyteTakeFewRoundTrips` the second pass. The tester's slow disk was not set up again.
 

@@ -2,6 +2,7 @@ package org.payledger.server.api;
 
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.gateway.operations.Submitter;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
@@ -33,6 +34,19 @@ final class BriefAttempt extends Attempt implements Submitter.Brief {
     @Override
     public void omitted(int bytes, boolean replayed) {
         batch.fetchOmitted(item, bytes, () -> submit.accept(new Attempt(batch, item, traffic) {
+            @Override
+            public boolean isAdmitted() {
+                return true;
+            }
+
+            /** A 429 would say that nothing has been done. */
+            @Override
+            public void failed(Throwable failure) {
+                super.failed(failure instanceof Unavailable refusal && refusal.overloaded()
+                        ? new Unavailable("the item has been applied, but its answer could not be fetched", false)
+                        : failure);
+            }
+
             @Override
             public void decided(Outcome<Recorded> outcome) {
                 super.decided(!replayed && outcome instanceof Outcome.Applied<Recorded> applied

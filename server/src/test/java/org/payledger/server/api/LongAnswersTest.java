@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.protocol.Frames;
 import org.payledger.server.http.Json;
@@ -103,6 +104,15 @@ class LongAnswersTest {
         assertThat(results).noneMatch(result -> result.path("replayed").asBoolean())
                 .map(result -> result.at("/body/id").asString()).isEqualTo(holds);
         assertThat(ledger.takeLargestReply()).isLessThan(PAGE_AND_RECORD_BYTES);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"START, 201", "START FINISH, 503"})
+    void anItemThatWasAppliedNeverGets429(String refused, int status) {
+        String batch = voids(placeHolds(1, _ -> METADATA));
+        ledger.overloadAfter(1, access -> refused.contains(access.name()));
+        assertThat(wire.call("POST", "/v1/batch", batch, bearer(ROOT_KEY)).json().required("results"))
+                .map(result -> result.path("status").asInt()).containsOnly(status);
     }
 
     @Test

@@ -14,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Encoder;
@@ -51,6 +52,7 @@ public class MemoryLedger {
     private final AtomicLong framesLeft = new AtomicLong(Long.MAX_VALUE);
     private final AtomicBoolean inStep = new AtomicBoolean();
     private volatile @Nullable Runnable beforeWrites;
+    private volatile Predicate<Access> isOverloaded = _ -> false;
     private volatile SlotMap known;
     private volatile int firstShards;
     private final Map<Integer, Integer> forcedQuorums = new ConcurrentHashMap<>();
@@ -201,6 +203,12 @@ public class MemoryLedger {
         framesLeft.set(frames);
     }
 
+    /** Has every shard refuse some kinds of frame for lack of room, after it has taken so many more of those. */
+    void overloadAfter(long frames, Predicate<Access> kinds) {
+        var left = new AtomicLong(frames);
+        isOverloaded = access -> kinds.test(access) && left.getAndDecrement() <= 0;
+    }
+
     public Gateway gateway(EventLoop loop) {
         return new Gateway(new ShardPort() {
             @Override
@@ -249,6 +257,7 @@ public class MemoryLedger {
         }
         if (down.contains(number) || framesLeft.getAndDecrement() <= 0)
             throw new Unavailable("shard " + number + " is down", false);
+        if (isOverloaded.test(access)) throw new Unavailable("shard " + number + " has no room", true);
         byte[] reply = handle(number, access, frame);
         largestReply = Math.max(largestReply, reply.length);
         return reply;

@@ -139,7 +139,7 @@ public final class KeyedRequests {
         /** Reserves the key only once both shards have room, so that the second step is never refused. */
         void apply(Operation operation) {
             aim(operation);
-            Ticket given = calls.admit(shard, executor, encoded.length, this);
+            Ticket given = submitter.isAdmitted() ? Ticket.FREE : calls.admit(shard, executor, encoded.length, this);
             if (given == null) return;
             ticket = given;
             sendReservation(operation);
@@ -171,7 +171,8 @@ public final class KeyedRequests {
             reserved = false;
             since = calls.clock();
             boolean withOperation = executor == shard;
-            Calls.Outbox outbox = calls.outbox(shard, ShardPort.Access.START);
+            Calls.Outbox outbox = calls.outbox(shard,
+                    submitter.isAdmitted() ? ShardPort.Access.FINISH : ShardPort.Access.START);
             CommandWriter.reserve(frameOf(outbox), slot, keyHigh, keyLow, fingerprint.high(), fingerprint.low(),
                     executor,
                     encoded, 0, withOperation ? encoded.length : 0, withOperation ? submitter.actor() : Actor.NONE);

@@ -14,6 +14,11 @@ public interface Submitter {
         return Actor.NONE;
     }
 
+    /** Whether it only fetches the outcome of an operation that has been applied, and so is not to wait for room again. */
+    default boolean isAdmitted() {
+        return false;
+    }
+
     /** The key has been reserved, and the operation now goes to another shard. Not every operation is told. */
     default void keyReserved() {}
 
