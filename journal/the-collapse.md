@@ -36,7 +36,23 @@ So the queue and the bound on hedges each matter by themselves. The last two ran
 arrives, so it says nothing of the leader's line or of the lease.
 
 At 7181bdae, with other changes merged, five seeds at 7 µs cleared after 16, 10, 36, 11 and 44 s. **So one of five misses the goal.** The test has the first. Giving places back shard by shard is not the cause, since without it
-they took 10, 9, 36, 10 and 41 s. With at most 128 places for a shard, and not 256, they took 29, 18, 10, 11 and 11 s. Those ranges overlap, so the bound stayed. Why some seeds are slow was not traced.
+they took 10, 9, 36, 10 and 41 s. With at most 128 places for a shard, and not 256, they took 29, 18, 10, 11 and 11 s. Those ranges overlap, so the bound stayed.
+
+### Why some seeds were slow
+
+A later trace of one slow seed showed one machine with up to 2.7 s of received work, while the others were idle. It led two shards. Nine gateways each asked both for 256 accounts at once, and took the wait for silence.
+They then gave frames up after 300 ms, which freed the places although the machine had yet to do that work. Its next answer ended the outage, and the same burst came again.
+
+| Places for a shard | Seeds | Simulated seconds until the backlog is clear |
+|---|---|---|
+| 256 | 24 | 9 to 25, but 46 for one seed, and another not within 60 |
+| 256, and a read that has failed keeps them for 2 s | 8 | 8 to 23 |
+| 128 | 24 | 8 to 23, but 54 for one seed |
+| **64** | 24 | **7 to 12** |
+| 32 | 12 | 7 to 11 |
+
+So a shard now has at most 64, as it already had in a cluster of 32 shards. Quick shards still earn more with each answer, so a sudden burst only takes a few more round trips. That cost was not measured on real nodes.
+`SweepsTest.aDownShardGetsFewFrames...` had counted on 200 reads all finding places. It now has that load with its exact count, and a smaller one with the old bounds.
 
 ## On real processes
 

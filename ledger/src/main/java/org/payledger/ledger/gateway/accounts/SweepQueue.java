@@ -30,7 +30,11 @@ final class SweepQueue {
     /** Divided among the shards. A cluster's nodes grow with its shards, so this keeps the queue at a leader about the same. */
     private static final int PLACES = 2_048;
     private static final int FEWEST_PLACES = 16;
-    private static final int MOST_PLACES = 256;
+    /**
+     * What all gateways ask at once must be little enough for a cold leader to answer soon. Otherwise they take it for silent, give
+     * those reads up, and ask for as much again at its next answer.
+     */
+    private static final int MOST_PLACES = 64;
     /** While reads wait, each answer adds a place for so long. Shards that are quick thus get as many reads as they can answer. */
     private static final long EARNED_MILLIS = 250;
 
