@@ -39,9 +39,9 @@ final class BriefAttempt extends Attempt implements Submitter.Brief {
                 return true;
             }
 
-            /** A 429 would say that nothing has been done. */
             @Override
             public void failed(Throwable failure) {
+                // A 429 would say that nothing has been done.
                 super.failed(failure instanceof Unavailable refusal && refusal.overloaded()
                         ? new Unavailable("the item has been applied, but its answer could not be fetched", false)
                         : failure);
