@@ -45,4 +45,4 @@ event that collects. A notification reads its sale, and the charge's file once m
 ## What is left
 
 - A charge that was labelled on a connected account, or notified, before version 9 is not protected from a later second name.
-- After a forced quorum, a lost departure is not made again if only a notification waits under the key.
+- A forced quorum can still lose a move in [two narrow cases](bugs/forced-quorum-loses-a-charges-move.md).

@@ -48,6 +48,6 @@ charge of a connected account now always writes a row of leads. A group of notic
 
 ## What is left
 
-- A forced quorum can still lose a charge's move in [three narrow cases](bugs/forced-quorum-loses-a-charges-move.md).
+- A forced quorum can still lose a charge's move in [two narrow cases](bugs/forced-quorum-loses-a-charges-move.md).
 - A debit's label may be corrected before it bounces, and its PaymentIntent canceled under the old label. If the cancellation overtakes the edit, it looks like that of an intent
   which was given to another payment, and fails that payment until its own charge succeeds. No money becomes payable.

@@ -71,6 +71,12 @@ public record Charge(String account, String id, String currency, long amount, lo
         return new Charge(account, id, currency, amount, captured, created, trusted, ownFormat, release, latest);
     }
 
+    /** Tells a key that the charge has left it. That is never in the ledger's own format, which could fail the key's payment. */
+    public Notice departure(Move away) {
+        return new Notice.Failed(
+                new Charge(account, id, currency, amount, captured, created, trusted, null, release, away));
+    }
+
     /** With all its amount as its total. */
     public Charge inFull() {
         return new Charge(account, id, currency, amount, amount, created, trusted, ownFormat, release, move);

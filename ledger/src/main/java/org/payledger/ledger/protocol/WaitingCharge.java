@@ -9,9 +9,10 @@ import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Notice;
 
 /**
- * A charge whose adapter's notices wait under a key, and which has not departed from it.
+ * A charge whose notices wait under a key, and which has not departed from it.
  *
- * @param charge as the notice with its latest {@linkplain Charge#move move} describes it
+ * @param charge as the notice with its latest {@linkplain Charge#move move} describes it. It has the ledger's own format only if no
+ *        notice of the adapter's waits
  * @param reservationTime that of the reservation by which the shard executes the key, or 0
  * @param isUndecided whether the key has no result, and no other shard is known to execute it
  */
@@ -20,7 +21,7 @@ public record WaitingCharge(String key, Charge charge, long reservationTime, boo
     public static Collection<WaitingCharge> among(List<Notice> notices, String key, long reservationTime,
             boolean isUndecided) {
         return Notice.withoutDeparted(notices).stream().flatMap(notice -> Stream.ofNullable(Notice.chargeOf(notice)))
-                .filter(charge -> !charge.hasOwnFormat() && !charge.id().isEmpty())
+                .filter(charge -> !charge.id().isEmpty())
                 .collect(Collectors.toMap(Charge::id,
                         charge -> new WaitingCharge(key, charge, reservationTime, isUndecided),
                         WaitingCharge::later, TreeMap::new))
@@ -28,7 +29,7 @@ public record WaitingCharge(String key, Charge charge, long reservationTime, boo
     }
 
     public WaitingCharge later(WaitingCharge other) {
-        return other.generation() > generation() ? other : this;
+        return charge.hasOwnFormat() || other.generation() > generation() ? other : this;
     }
 
     /** It is 0 if the charge has never moved. */

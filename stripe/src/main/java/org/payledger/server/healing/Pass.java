@@ -271,6 +271,8 @@ final class Pass implements Runnable {
         for (Losses.Loss loss : known) {
             if (loss.shard() != 0 || trail.startFor(List.of(loss)).isEmpty()) continue;
             listForgottenAccounts("forced quorum " + loss.forcedQuorums() + " of shard 0", loss.afterMicros());
+            LOG.info("Healing from the list '{}' has noticed forced quorum {} of shard 0", list.name(),
+                    loss.forcedQuorums());
         }
     }
 

@@ -4,7 +4,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.notices.Delivery;
@@ -49,7 +48,7 @@ record ChargeClaim(BackgroundGateway ledger, ChargeFiles files, Function<Envelop
 
     /** Returns null if another node has changed what it read. */
     private @Nullable Standing decide(Leads leads) {
-        List<OpenFile> opened = open(leads);
+        List<OpenFile> opened = leads.openFiles(files, charge);
         List<ChargeFile> named = opened.stream().map(one -> one.file).filter(file -> file.name != null).toList();
         var naming = new Naming(ledger, opened.getFirst().file);
         Tracked sale = naming.openSale(name).orElse(null);
@@ -64,7 +63,7 @@ record ChargeClaim(BackgroundGateway ledger, ChargeFiles files, Function<Envelop
         if (standing != Standing.GRANTED)
             return sale != null && naming.hasThisCharge(sale) ? Standing.GRANTED : standing;
         if (!leads.setName(claimant) || !opened.stream().allMatch(one -> tell(one, claimant))) return null;
-        open(leads).forEach(one -> deliverNews(one.file));
+        leads.openFiles(files, charge).forEach(one -> deliverNews(one.file));
         return standing;
     }
 
@@ -101,9 +100,11 @@ record ChargeClaim(BackgroundGateway ledger, ChargeFiles files, Function<Envelop
 
     /** The key's shard decides, as in a move of the file. */
     private boolean departs(PaymentName key, Tracked payment) {
-        Charge left = new Charge("", charge, KnownCharges.currencyOf(payment), 0, 0, 0, false)
-                .with(new Charge.Move(Naming.now(ledger), true, true));
-        return ledger.call(new Notification(key.text(), true, new Notice.Failed(left))::deliver)
+        long now = Naming.now(ledger);
+        // A key that may have been used before takes no notice that has no date.
+        Notice departure = new Charge("", charge, KnownCharges.currencyOf(payment), 0, 0, now, false)
+                .departure(new Charge.Move(now, true, true));
+        return ledger.call(new Notification(key.text(), true, departure)::deliver)
                 .join() == Delivery.PARKED;
     }
 
@@ -119,18 +120,13 @@ record ChargeClaim(BackgroundGateway ledger, ChargeFiles files, Function<Envelop
     /** Release 0.8.0 delivers every notification, so the most that can be done beside it is to list a rival. */
     private @Nullable Standing grantBeforeVersion9(Leads leads) {
         if (!leads.setName(name)) return null;
-        for (OpenFile opened : open(leads)) {
+        for (OpenFile opened : leads.openFiles(files, charge)) {
             ChargeFile file = deliverNews(opened.file)
                     ? files.open(ledger, opened.file.account, charge).file
                     : opened.file;
             if (!file.lacksPayment()) new Naming(ledger, file).compareWith(name);
         }
         return Standing.GRANTED;
-    }
-
-    private List<OpenFile> open(Leads leads) {
-        return Stream.concat(Stream.of(""), leads.accounts().stream())
-                .map(account -> files.open(ledger, account, charge)).toList();
     }
 
     /** Returns whether there was any. */

@@ -52,12 +52,14 @@ record KnownCharges(BackgroundGateway ledger) {
                 sales.stream().filter(PaymentName::isProvisional).findFirst().or(() -> unpaid));
     }
 
-    /** The name that has a charge while no file has one. If that was a key which has expired, it searches for the payment. */
+    /** The name that has a charge while no file has one. A search comes first if that is a key which has expired, or may have been left. */
     Optional<PaymentName> holder(Leads leads, ChargeFile file) {
-        var naming = new Naming(ledger, file);
-        return leads.hasExpired()
-                ? paymentsToldOf(file.id).filter(naming::hasThisCharge).findFirst().map(sales()::idOf)
-                : leads.name();
+        boolean isInDoubt = leads.hasExpired()
+                || (leads.mayHaveGoneBack() && leads.name().filter(PaymentName::isProvisional).isPresent());
+        if (!isInDoubt) return leads.name();
+        return paymentsToldOf(file.id).filter(KnownCharges::isStripes).filter(new Naming(ledger, file)::hasThisCharge)
+                .findFirst().map(sales()::idOf)
+                .or(leads::name);
     }
 
     /** Whether a sale is Stripe's, and in the charge's currency if that is known. */

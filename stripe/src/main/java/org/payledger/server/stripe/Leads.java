@@ -40,6 +40,16 @@ final class Leads {
         return stored().accounts;
     }
 
+    /** The own account's file of the charge, and then those of its {@link #accounts}. */
+    List<OpenFile> openFiles(ChargeFiles files, String charge) {
+        return Stream.concat(Stream.of(""), accounts().stream()).map(account -> files.open(ledger, account, charge))
+                .toList();
+    }
+
+    boolean mayHaveGoneBack() {
+        return row.mayHaveGoneBack();
+    }
+
     Optional<PaymentName> name() {
         return Optional.ofNullable(hasExpired() ? null : stored().name);
     }

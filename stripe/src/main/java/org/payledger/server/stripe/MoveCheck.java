@@ -1,7 +1,9 @@
 package org.payledger.server.stripe;
 
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.protocol.WaitingCharge;
 import org.payledger.server.routing.BackgroundGateway;
@@ -17,6 +19,7 @@ record MoveCheck(BackgroundGateway ledger, ChargeFiles files, WaitingCharge wait
     Optional<Long> departure() {
         Charge charge = waiting.charge();
         var key = new PaymentName(waiting.key(), true);
+        if (charge.hasOwnFormat()) return Optional.of(Naming.now(ledger)).filter(_ -> hasAnotherHolder(key));
         OpenFile opened = files.open(ledger, charge.account(), charge.id());
         ChargeFile file = opened.file;
         if (file.name != null && !file.name.equals(key))
@@ -29,6 +32,15 @@ record MoveCheck(BackgroundGateway ledger, ChargeFiles files, WaitingCharge wait
         file.oweAll();
         if (!opened.save()) throw Docket.contended();
         return Optional.ofNullable(file.moves.generation());
+    }
+
+    /** For a key under which only notifications wait. A needless departure merely makes claims of them. */
+    private boolean hasAnotherHolder(PaymentName key) {
+        String charge = waiting.charge().id();
+        Leads leads = files.leads(ledger, charge);
+        List<ChargeFile> all = leads.openFiles(files, charge).stream().map(opened -> opened.file).toList();
+        return Stream.concat(all.stream().flatMap(file -> Stream.ofNullable(file.name)),
+                new KnownCharges(ledger).holder(leads, all.getFirst()).stream()).anyMatch(name -> !name.equals(key));
     }
 
     /** The name that has had the charge's notices since. */

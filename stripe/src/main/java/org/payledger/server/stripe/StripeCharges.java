@@ -78,6 +78,9 @@ public final class StripeCharges implements ChargeAdapter {
 
     @Override
     public CompletableFuture<Optional<Long>> departure(Gateway gateway, WaitingCharge waiting, WaitingCharge latest) {
+        // A node with no stripe section makes no claims, and must not begin the index.
+        if (stripe == null && waiting.charge().hasOwnFormat())
+            return CompletableFuture.completedFuture(Optional.empty());
         var check = new MoveCheck(new BackgroundGateway(gateway, thread), files, waiting, latest);
         return CompletableFuture.supplyAsync(check::departure, Thread::startVirtualThread)
                 .whenCompleteAsync((_, _) -> {}, thread);

@@ -8,6 +8,7 @@
  *
  * <p>A charge that moves from an unpaid key sends a <em>departure</em> there first, and each notice under a key bears the file's
  * <em>generation</em>, so that key's shard can refuse a stale one. A <em>lead</em> lets an unlabelled charge and a notification find each other.
+ * One name, the <em>holder</em>, has a charge at a time, and a notification under any other is a <em>claim</em>.
  *
  * <p>All that a file shows reaches the ledger in one commit, and before any notification that says the charge has collected. So
  * no money is payable while part of it is known to be gone.

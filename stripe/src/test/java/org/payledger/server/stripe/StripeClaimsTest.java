@@ -23,7 +23,7 @@ import org.payledger.server.api.TestProcessor;
  *
  * <ul>
  * <li>A and B make the payments of the keys a and b. H places a hold under a instead, and C captures it or V voids it.
- * <li>a and b are notifications that give the charge to those keys.
+ * <li>a and b are notifications that give the charge to those keys, and n is one of another refund under b.
  * <li>S is the event of the charge's success, and R that of its refund.
  * </ul>
  */
@@ -71,6 +71,7 @@ class StripeClaimsTest extends StripeScript {
                     case 'V' -> rig.node.keyed("/v1/holds/" + hold + "/void", "void-" + a, "{}");
                     case 'a' -> notifyKey(a);
                     case 'b' -> notifyKey(b);
+                    case 'n' -> notify(b, "'type':'refund.succeeded','refund':'own','amount':700");
                     case 'j' -> rig.judgeClaims();
                     default -> assertThat(rig.send(event(step).toJson())).startsWith("20");
                 }
@@ -78,7 +79,11 @@ class StripeClaimsTest extends StripeScript {
         }
 
         private void notifyKey(String key) {
-            assertThat(new TestProcessor(rig.node).report("{'id':'n','type':'payment.succeeded','payment_key':'" + key
+            notify(key, "'type':'payment.succeeded'");
+        }
+
+        private void notify(String key, String fact) {
+            assertThat(new TestProcessor(rig.node).report("{'id':'n'," + fact + ",'payment_key':'" + key
                     + "','charge':'" + sale.charge.getId() + "','amount_captured':5000}")).isIn(200, 202, 404);
         }
 
@@ -162,6 +167,16 @@ class StripeClaimsTest extends StripeScript {
                         4_500L);
             }
         }
+    }
+
+    /** Only your own notification tells of a refund, under the second name. */
+    @Test
+    void aClaimMayBeARefund() {
+        orders("SBnb").forEach(order -> {
+            var story = new Story(true);
+            story.run(order.replace("", "j"));
+            assertThat(story.available()).as(order).containsExactly(0L, 4_300L);
+        });
     }
 
     @Test

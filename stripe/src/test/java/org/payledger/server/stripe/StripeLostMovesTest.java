@@ -6,11 +6,21 @@ import com.stripe.model.Event;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.ledger.model.Charge;
+import org.payledger.ledger.model.Hashes;
+import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.model.Notice;
+import org.payledger.server.api.TestProcessor;
+import org.payledger.testkit.KnownIssue;
 
 /** A forced quorum loses some of the marks of a move. */
 class StripeLostMovesTest extends MoveScript {
@@ -67,6 +77,38 @@ class StripeLostMovesTest extends MoveScript {
         assertThat(rig.state(unmoved.first)).isEqualTo("succeeded 500");
     }
 
+    /** Each capture under an old key is cut off, and is sent again before the forced shard has been mended. */
+    @Test
+    @KnownIssue(symptom = "what the old keys' merchants could be paid.*500L")
+    void soIsOneThatWasUnderWayAtTheLoss() throws InterruptedException {
+        Map<String, String> holds = new LinkedHashMap<>();
+        for (int number = 0; number < 24; number++) {
+            var race = new Race(number);
+            if (ownerOf(race.first) != 1) continue;
+            String hold = rig.hold("shop-" + race.first, AMOUNT);
+            moveAndLoseTheDeparture(race);
+            rig.ledger.refuseAfter(number % 3 + 1);
+            capture(race.first, hold);
+            rig.ledger.refuseAfter(Long.MAX_VALUE);
+            if (rig.node.balance("shop-" + race.first) == 0) holds.put(race.first, hold);
+        }
+        rig.ledger.force(1);
+        holds.forEach(this::capture);
+        rig.mend(1);
+        assertThat(holds).isNotEmpty().allSatisfy((key, hold) -> assertThat(capture(key, hold)).isEqualTo(201));
+        assertThat(holds.keySet().stream().map(key -> rig.available("shop-" + key)))
+                .as("what the old keys' merchants could be paid").containsOnly(0L);
+    }
+
+    private int capture(String key, String hold) {
+        return rig.node.keyed("/v1/holds/" + hold + "/capture", key, "{'amount':" + AMOUNT + ",'fee':0}").status();
+    }
+
+    private int ownerOf(String key) {
+        return rig.background.call(gateway -> CompletableFuture
+                .completedFuture(gateway.calls.shardOf(KeyHash.of(Hashes.sha256(), key).slot()))).join();
+    }
+
     /** As after a forced quorum of a shard that has both the file and the first key, only the second key knows of the move. */
     private void loseAllButTheArrival(Race race) throws InterruptedException {
         ChargeFile moved = race.open().file;
@@ -100,6 +142,27 @@ class StripeLostMovesTest extends MoveScript {
         rig.send(edit);
         rig.send(race.refund());
         assertThat(race.states()).containsExactly("pending 500", "succeeded 400");
+    }
+
+    /** The second payment has taken the charge from a key under which only a notification waits. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soItIsThoughOnlyNotificationsHadNamedTheCharge(boolean leadsHaveLostIt) throws InterruptedException {
+        var processor = new TestProcessor(rig.node);
+        List.of("first", "unmoved")
+                .forEach(key -> processor.report("{'id':'n','type':'payment.succeeded','payment_key':'"
+                        + key + "','charge':'ch_" + key + "','amount_captured':" + AMOUNT + "}"));
+        String second = rig.payByCard("second", AMOUNT);
+        if (!leadsHaveLostIt)
+            new ChargeFiles().leads(rig.background, "ch_first").setName(new PaymentName(second, false));
+        tell("second", new Notice.Captured(Charge.own("ch_first", AMOUNT)));
+        // The leads are on shard 1, which would not answer between its loss and its forcing.
+        rig.force(1);
+        rig.force(0);
+        List.of("first", "unmoved").forEach(key -> rig.payByCard(key, AMOUNT));
+        assertThat(rig.available("unmoved")).isEqualTo(AMOUNT);
+        rig.judgeClaims();
+        assertThat(List.of(rig.available("first"), rig.available("second"))).containsExactly(0L, AMOUNT);
     }
 
     @Test

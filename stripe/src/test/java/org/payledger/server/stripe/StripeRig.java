@@ -243,6 +243,10 @@ final class StripeRig implements AutoCloseable {
     /** Forces a shard's quorum, which loses nothing by itself, and mends it. */
     void force(int shard) throws InterruptedException {
         ledger.force(shard);
+        mend(shard);
+    }
+
+    void mend(int shard) throws InterruptedException {
         Janitor janitor = new Janitor(background.gateway(), shard, charges);
         janitor.noteForcedQuorums(1);
         FakeProcessor.await(() -> background.call(gateway -> {

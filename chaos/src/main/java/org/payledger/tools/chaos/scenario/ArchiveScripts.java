@@ -56,6 +56,7 @@ record ArchiveScripts(Stage stage, Testbed bed) {
         int exitCode = stage.commands()
                 .exitCode(new ForceRequestScripts(stage, bed).startForceRequest(node, List.of(shard)));
         stage.await("the forced shard to serve", () -> !stage.status(node).isMissingNode() && stage.acceptsRoot(node));
+        stage.noteForced(List.of(shard));
         stage.findings().expect(ARCHIVE,
                 exitCode == 0
                         && stage.commands().printed().substring(before).contains("now has what the archive holds"),

@@ -203,6 +203,7 @@ record ForceRequestScripts(Stage stage, Testbed bed) {
                 JsonNode shards = stage.status(node).path("shards");
                 if (!shards.isEmpty() && shards.valueStream().allMatch(shard -> shard.path("leader").isNumber())
                         && stage.acceptsRoot(node)) {
+                    stage.noteForced(requested);
                     return;
                 }
                 Thread.sleep(200);

@@ -5,6 +5,7 @@ import static org.payledger.tools.chaos.check.Promise.ONE_HISTORY;
 import static org.payledger.tools.chaos.check.Promise.RECOVERY;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -24,6 +25,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.server.auth.ApiKey;
 import org.payledger.server.auth.Secrets;
@@ -66,6 +68,7 @@ public final class Stage implements AutoCloseable {
     private final Testbed bed;
     private final String archiveOption;
     private boolean evicts;
+    private int firstShardLosses;
     private final Commands commands;
     private final Recorder recorder = new Recorder();
     private final Findings findings = new Findings();
@@ -138,6 +141,7 @@ public final class Stage implements AutoCloseable {
         for (Operation write : unknownWrites())
             insist(bed.nodes(), write);
         pay(bed.nodes());
+        if (firstShardLosses > 0) awaitHealing();
         step("read everything back");
         try (var clients = new Clients(settings(bed.cluster().urls()), bed.cluster().webhookSecret(),
                 new Population(0, 0), 1, 0, recorder)) {
@@ -155,6 +159,26 @@ public final class Stage implements AutoCloseable {
                 unknown.add(exchange.operation());
         }
         return unknown;
+    }
+
+    /** Notes that these shards had lost their quorums, and have been forced. */
+    void noteForced(List<Integer> shards) {
+        if (shards.contains(0)) firstShardLosses++;
+    }
+
+    /** Healing notices a loss of shard 0 only once the shard has been mended, and lists any gap before it says so. */
+    private void awaitHealing() throws InterruptedException, TimeoutException {
+        String line = "'stripe-connect' has noticed forced quorum " + firstShardLosses + " of shard 0";
+        await("a log to say that " + line, () -> {
+            try (Stream<Path> nodes = Files.list(directory.resolve("cluster"))) {
+                for (Path log : nodes.map(node -> node.resolve("log")).filter(Files::isRegularFile).toList()) {
+                    if (Files.readString(log, StandardCharsets.ISO_8859_1).contains(line)) return true;
+                }
+                return false;
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
     }
 
     /** Sends again each write that had no answer, and then says that none is left, as the manual asks after a forced quorum. */

@@ -17,7 +17,6 @@ import org.payledger.ledger.gateway.calls.Unavailable;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.KeyHash;
-import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.ParkedPage;
 import org.payledger.ledger.protocol.Query;
@@ -53,10 +52,13 @@ final class LostDepartures {
     CompletableFuture<?> restore() {
         if (gateway.clusterVersion() < Gateway.VERSION_9) return completedFuture(true);
         runs++;
-        return walk(shard, own, waiting -> waiting.isEmpty()
-                ? completedFuture(true)
-                : findArrivals().thenCompose(
-                        _ -> Futures.all(waiting.stream().filter(WaitingCharge::isUndecided).toList(), this::check)));
+        // A notification bears no generation, so it has no arrival to find.
+        return walk(shard, own,
+                waiting -> (waiting.stream().allMatch(one -> one.charge().hasOwnFormat())
+                        ? completedFuture(true)
+                        : findArrivals()).thenCompose(
+                                _ -> Futures.all(waiting.stream().filter(WaitingCharge::isUndecided).toList(),
+                                        this::check)));
     }
 
     private CompletableFuture<?> findArrivals() {
@@ -91,7 +93,7 @@ final class LostDepartures {
     private CompletableFuture<Reply> depart(WaitingCharge waiting, long generation) {
         var move = new Charge.Move(Math.max(generation, waiting.generation() + 1), true, true);
         var park = new Command.Park(
-                new ParkedPage(waiting.key(), calls.clock(), List.of(new Notice.Failed(waiting.charge().with(move)))),
+                new ParkedPage(waiting.key(), calls.clock(), List.of(waiting.charge().departure(move))),
                 waiting.reservationTime());
         CompletableFuture<Reply> parked = waiting.reservationTime() == 0
                 ? calls.atOwner(KeyHash.of(Hashes.sha256(), waiting.key()).slot(), owner -> calls.write(owner, park))
