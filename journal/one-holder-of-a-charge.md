@@ -37,6 +37,17 @@ The copies under 16 keys, the stranded losses, the notices that a hold set aside
 The first version let a key label on an unlisted connected account hold the charge, though it confirms nothing. In 56 of 900 random stories on a real node, neither payment was then confirmed. Such a label now yields
 to a notified payment.
 
+A tester, a model, then broke it in four ways on a real node. The first three were new with the rule.
+
+| How it showed | Fix |
+|---|---|
+| A refund under a capture's key was only a claim, so the capture freed its money for a second or two | A claim's refund or dispute is applied at once, with no captured total. That confirms nothing, and counts in whichever commit binds the charge |
+| A departure dropped a notified failure that waited under the key | A notification that can confirm nothing is taken as it is |
+| A refused notification got `200 applied`, and its refund left no trace | It gets 404, and a refund or dispute is listed by itself |
+| A labelled charge confirmed two payments whose processor had another name than `stripe` | The first such notification is noted too, and a label starts from it |
+
+`StripeClaimsTest` has a case for each.
+
 ## Cost
 
 None of this was timed. A claim is applied a second or two after its payment, and not with it. Each janitor reads its shard's claims once a second. A connected account's charge writes its row of leads once, where it read that at each

@@ -87,6 +87,11 @@ public record Charge(String account, String id, String currency, long amount, lo
         return captured == 0 && !id.isEmpty();
     }
 
+    /** Whether only a claim's loss, or a failure, can have described it so. */
+    public boolean isBare() {
+        return hasOwnFormat() && captured == 0;
+    }
+
     public boolean hasOwnFormat() {
         return ownFormat != null;
     }

@@ -36,7 +36,8 @@ public sealed interface Notice {
             case Plain plain -> plain.fact;
             case Refund refund -> refund.fact;
             case Dispute dispute -> dispute.fact;
-            case Authorized _,Processing _,Captured _,Failed _,Claim _,Unlisted _ -> null;
+            case Authorized _,Processing _,Captured _,Failed _,Unlisted _ -> null;
+            case Claim claim -> factOf(claim.content);
         };
     }
 
@@ -123,7 +124,7 @@ public sealed interface Notice {
 
     /**
      * A notice whose charge may belong to another sale. It waits for its payment as any notice does, but is then only kept
-     * for the processor's adapter to judge. It is never recorded.
+     * for the processor's adapter to judge. Only its {@link #loss} is recorded.
      */
     @Tag(8)
     @Since(9)
@@ -132,9 +133,29 @@ public sealed interface Notice {
             Checks.require(chargeOf(content) != null, "a claim must be about a charge");
         }
 
+        /** Its refund or dispute with no captured total. That confirms no card payment, and counts once the charge does. */
+        public @Nullable Notice loss() {
+            return switch (content) {
+                case Refund(Charge charge, Fact fact, String request, long time) ->
+                    new Refund(Charge.own(charge.id(), 0), fact, request, time);
+                case Dispute one -> new Dispute(Charge.own(one.charge.id(), 0), one.fact, one.reinstated, one.time);
+                default -> null;
+            };
+        }
+
         @Override
         public boolean collects() {
             return content.collects();
+        }
+
+        @Override
+        public boolean isRefundOrDispute() {
+            return content.isRefundOrDispute();
+        }
+
+        @Override
+        public boolean isDispute() {
+            return content.isDispute();
         }
 
         @Override

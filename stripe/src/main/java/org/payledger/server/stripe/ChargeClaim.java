@@ -52,8 +52,9 @@ record ChargeClaim(BackgroundGateway ledger, ChargeFiles files, Function<Envelop
         List<ChargeFile> named = opened.stream().map(one -> one.file).filter(file -> file.name != null).toList();
         var naming = new Naming(ledger, opened.getFirst().file);
         Tracked sale = naming.openSale(name).orElse(null);
-        if (sale != null && opened.stream()
-                .allMatch(one -> one.file.lacksPayment() && !KnownCharges.fits(one.file, sale))) {
+        // Another processor's charges may share an id. The first is noted all the same, in case a label shows that it is Stripe's.
+        if (sale != null && (leads.name().isPresent() || !named.isEmpty())
+                && opened.stream().allMatch(one -> one.file.lacksPayment() && !KnownCharges.fits(one.file, sale))) {
             return Standing.GRANTED;
         }
         PaymentName claimant = sale != null && Sales.isPayment(sale) ? sales().idOf(sale) : name;
@@ -91,7 +92,8 @@ record ChargeClaim(BackgroundGateway ledger, ChargeFiles files, Function<Envelop
             if (sale == null || claimant.isProvisional()) return Standing.UNDECIDED;
             if (departs(holder, sale)) return Standing.GRANTED;
         }
-        Optional<PaymentName> rival = naming.openSale(holder).filter(KnownCharges::isStripes).map(sales()::idOf);
+        Optional<PaymentName> rival = naming.openSale(holder).filter(found -> KnownCharges.fits(file, found))
+                .map(sales()::idOf);
         if (rival.isEmpty() || (sale != null && rival.get().equals(sales().idOf(sale)))) return Standing.GRANTED;
         if (claimant.isProvisional()) return Standing.UNDECIDED;
         naming.contradict(rival.get(), claimant, "");

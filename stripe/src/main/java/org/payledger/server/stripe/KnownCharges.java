@@ -64,10 +64,14 @@ record KnownCharges(BackgroundGateway ledger) {
 
     /** Whether a sale is Stripe's, and in the charge's currency if that is known. */
     static boolean fits(ChargeFile file, Tracked sale) {
-        return isStripes(sale) && (file.currency().isEmpty() || file.currency().equals(currencyOf(sale)));
+        return isStripes(sale) && hasCurrencyOf(file, sale);
     }
 
-    static boolean isStripes(Tracked sale) {
+    static boolean hasCurrencyOf(ChargeFile file, Tracked sale) {
+        return file.currency().isEmpty() || file.currency().equals(currencyOf(sale));
+    }
+
+    private static boolean isStripes(Tracked sale) {
         return switch (sale.recorded().cause()) {
             case Cause.Payment card -> isStripe(card.processor());
             case Cause.Hold hold -> isStripe(hold.processor());

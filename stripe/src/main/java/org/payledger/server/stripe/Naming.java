@@ -91,7 +91,8 @@ final class Naming {
 
     private Optional<PaymentName> inherit() {
         Optional<PaymentName> notified = holder.get()
-                .filter(name -> sales.isUnpaidKey(name) || openSale(name).filter(KnownCharges::isStripes).isPresent());
+                .filter(name -> sales.isUnpaidKey(name)
+                        || openSale(name).filter(sale -> KnownCharges.hasCurrencyOf(file, sale)).isPresent());
         isInherited = notified.isPresent();
         file.notified = notified.orElse(null);
         return notified;

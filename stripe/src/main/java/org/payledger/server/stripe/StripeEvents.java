@@ -13,6 +13,7 @@ import java.util.function.Supplier;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.notices.Delivery;
 import org.payledger.ledger.gateway.recovery.ChargeAdapter;
+import org.payledger.ledger.model.Case;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Ids;
 import org.payledger.ledger.model.Notice;
@@ -94,7 +95,7 @@ final class StripeEvents {
                     case GRANTED -> delivery.get();
                     case UNDECIDED -> new Notification(notification.payment(), notification.byKey(),
                             new Notice.Claim(notification.notice())).deliver(gateway);
-                    case REFUSED -> completedFuture(Delivery.CONTRADICTED);
+                    case REFUSED -> completedFuture(Delivery.UNKNOWN_PAYMENT);
                 }, thread).whenCompleteAsync((_, _) -> {}, thread);
     }
 
@@ -113,7 +114,17 @@ final class StripeEvents {
         var claim = new ChargeClaim(ledger, files, event -> follower(event, ledger),
                 Objects.requireNonNull(Notice.chargeOf(notification.notice())).id(),
                 new PaymentName(notification.payment(), notification.byKey()));
-        return CompletableFuture.supplyAsync(claim::decide, Thread::startVirtualThread);
+        return CompletableFuture.supplyAsync(() -> {
+            Standing standing = claim.decide();
+            // The contradiction that has been listed names only the two payments.
+            if (standing == Standing.REFUSED && notification.notice().isRefundOrDispute()) {
+                ledger.call(gateway -> gateway.flag(Case.Kind.CONTRADICTION, claim.charge(),
+                        notification.notice().describe() + " is not applied to " + notification.payment()
+                                + ", since that charge is another payment's"))
+                        .join();
+            }
+            return standing;
+        }, Thread::startVirtualThread);
     }
 
     private Follower follower(Envelope event, BackgroundGateway ledger) {

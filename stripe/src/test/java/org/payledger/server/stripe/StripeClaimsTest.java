@@ -179,6 +179,52 @@ class StripeClaimsTest extends StripeScript {
         });
     }
 
+    private int report(String fact, String key, Sale sale) {
+        return new TestProcessor(rig.node).report("{'id':'n'," + fact + ",'payment_key':'" + key + "','charge':'"
+                + sale.charge.getId() + "','amount_captured':5000}");
+    }
+
+    /** The label and the notification n give the two keys of one sale, and no janitor runs. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', value = {
+            "'type':'refund.succeeded','refund':'r','amount':700|4300",
+            "'type':'dispute.opened','dispute':'d','amount':700|4300", "'type':'payment.failed'|0"})
+    void aCaptureFreesNothingThatEitherKeyWasToldIsGone(String fact, long left) {
+        Orders.of("SHnp").forEach(order -> Stream.of(false, true).forEach(labelsCapture -> {
+            var story = new Story(false);
+            String notified = labelsCapture ? story.a : "capture-" + story.a;
+            Sale sale = rig.sale(labelsCapture ? "capture-" + story.a : story.a, 5_000).pay();
+            List<Event> events = rig.account.take();
+            order.chars().forEach(step -> {
+                switch (step) {
+                    case 'S' -> rig.send(events);
+                    case 'H' -> story.run("H");
+                    default -> report(step == 'n' ? fact : "'type':'payment.succeeded'", notified, sale);
+                }
+            });
+            story.run("C");
+            assertThat(rig.available(story.a)).as("%s, %s", order, labelsCapture).isEqualTo(left);
+        }));
+    }
+
+    @Test
+    void aRefusedNotificationIsNotCalledAppliedAndItsRefundIsListed() {
+        var story = new Story(true);
+        story.run("ABS");
+        assertThat(report("'type':'payment.succeeded'", story.b, story.sale)).isEqualTo(404);
+        assertThat(report("'type':'refund.succeeded','refund':'r','amount':4321", story.b, story.sale)).isEqualTo(404);
+        assertThat(rig.exceptions()).hasSize(2).asString().contains("for 4321");
+    }
+
+    @Test
+    void aLabelledChargeConfirmsOnePaymentWhateverItsProcessorIsCalled() {
+        var story = new Story(true);
+        List.of(story.b, story.a).forEach(key -> rig.node.keyed("/v1/payments", key,
+                "{'processor':'card','merchant':'" + key + "','amount':5000,'fee':0,'currency':'USD'}"));
+        story.run("bSR");
+        assertThat(story.available()).containsExactly(0L, 4_500L);
+    }
+
     @Test
     void theJanitorJudgesAClaim() throws InterruptedException {
         var story = new Story(true);

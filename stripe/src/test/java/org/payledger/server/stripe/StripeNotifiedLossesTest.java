@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,8 +36,12 @@ class StripeNotifiedLossesTest {
     }
 
     private void confirm(String payment, Sale sale) {
-        assertThat(new TestProcessor(rig.node).report("{'id':'n','type':'payment.succeeded','payment':'" + payment
-                + "','charge':'" + sale.charge.getId() + "','amount_captured':" + AMOUNT + "}")).isEqualTo(200);
+        assertThat(notify(payment, sale)).isEqualTo(200);
+    }
+
+    private int notify(String payment, Sale sale) {
+        return new TestProcessor(rig.node).report("{'id':'n','type':'payment.succeeded','payment':'" + payment
+                + "','charge':'" + sale.charge.getId() + "','amount_captured':" + AMOUNT + "}");
     }
 
     /** Sends the new events of one type, and drops the others. */
@@ -60,7 +65,10 @@ class StripeNotifiedLossesTest {
         for (int calls = 0; paused; calls++) {
             Sale sale = sale(Map.of("payledger_payment", rig.payByCard("a" + calls, AMOUNT))).pay();
             String other = rig.payByCard("b" + calls, AMOUNT);
-            paused = rig.sendPausing(rig.account.take().getLast(), calls, () -> confirm(other, sale));
+            var status = new AtomicInteger();
+            paused = rig.sendPausing(rig.account.take().getLast(), calls, () -> status.set(notify(other, sale)));
+            assertThat(List.of(rig.available("a" + calls), rig.available("b" + calls), (long) status.get()))
+                    .isIn(List.of(0L, AMOUNT, 200L), List.of(AMOUNT, 0L, 404L));
             assertThat(rig.exceptionKinds()).as("the exceptions").hasSize(calls + 1).containsOnly("contradiction");
         }
     }
@@ -69,7 +77,7 @@ class StripeNotifiedLossesTest {
     void twoNotifiedPaymentsOfAnUnlabelledChargeAreAContradiction() {
         Sale sale = sale(Map.of()).pay();
         confirm(rig.payByCard("a", AMOUNT), sale);
-        confirm(rig.payByCard("b", AMOUNT), sale);
+        assertThat(notify(rig.payByCard("b", AMOUNT), sale)).isEqualTo(404);
         sale.refund(AMOUNT);
         rig.push();
         assertThat(rig.exceptionKinds()).as("the exceptions").containsExactly("contradiction");

@@ -250,7 +250,7 @@ class StripeUnlabelledTest extends StripeScript {
         dispute(sale);
         confirm(rig.payByCard("card", 5_000), sale);
         assertThat(rig.exceptions()).isEmpty();
-        confirm(rig.payByCard("other", 5_000), sale);
+        assertThat(notify("payment", rig.payByCard("other", 5_000), sale)).isEqualTo(404);
         assertThat(rig.exceptionKinds()).containsExactly("contradiction");
     }
 

@@ -37,6 +37,11 @@ public record PaymentState(boolean confirmed, boolean failed, Deductions deducti
             return new Attempt(charge, processing, collected, failed, next, dates, gap);
         }
 
+        /** Whether nothing has told of it but the loss of a {@link Notice.Claim}. */
+        public boolean isOnlyClaimed() {
+            return charge.isBare() && !processing && !collected && !failed;
+        }
+
         public Attempt with(Gap next) {
             return new Attempt(charge, processing, collected, failed, deductions, dates, next);
         }

@@ -1,6 +1,7 @@
 package org.payledger.ledger.shard.payments;
 
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.payledger.ledger.model.Charge;
@@ -48,18 +49,19 @@ public final class Departures {
         }
     }
 
-    /** Makes claims of the notifications, among the notices that a new sale has not taken. */
-    void passOver(Recorded sale, Stream<Notice> left) {
-        left.filter(this::isCollectingNotification).forEach(notice -> claim(sale, notice));
-    }
-
-    private boolean isCollectingNotification(Notice notice) {
-        Charge charge = Notice.chargeOf(notice);
-        return charge != null && charge.hasOwnFormat() && notice.collects() && header.follows(RuleVersion.V0_9);
-    }
-
-    private Reply claim(Recorded sale, Notice notice) {
-        return payments.apply(journal.track(sale), new Notice.Claim(notice), List.of());
+    /**
+     * What a new sale takes of the notices that have waited for it. From cluster version 9, a notification whose charge has left
+     * is taken as a claim, or as it is if it could confirm nothing.
+     */
+    List<Notice> taken(List<Notice> waiting) {
+        List<Notice> present = Notice.withoutDeparted(waiting);
+        if (present.size() == waiting.size() || !header.follows(RuleVersion.V0_9)) return present;
+        Set<Notice> stayed = Set.copyOf(present);
+        return waiting.stream()
+                .filter(notice -> stayed.contains(notice)
+                        || Stream.ofNullable(Notice.chargeOf(notice)).anyMatch(Charge::hasOwnFormat))
+                .map(notice -> stayed.contains(notice) || !notice.collects() ? notice : new Notice.Claim(notice))
+                .toList();
     }
 
     /**
@@ -72,8 +74,11 @@ public final class Departures {
     public Reply screen(Recorded sale, Notice notice, boolean hasWaited, Supplier<Reply> apply) {
         Charge charge = Notice.chargeOf(notice);
         if (charge == null || !header.follows(RuleVersion.V0_8)) return apply.get();
-        if (charge.hasOwnFormat())
-            return isCollectingNotification(notice) && hasLeft(sale, charge) ? claim(sale, notice) : apply.get();
+        if (charge.hasOwnFormat()) {
+            return notice.collects() && header.follows(RuleVersion.V0_9) && hasLeft(sale, charge)
+                    ? payments.apply(journal.track(sale), new Notice.Claim(notice), List.of())
+                    : apply.get();
+        }
         Charge.Move move = charge.move();
         Charge.Move known = rows.get(key(sale, charge));
         if (known != null && (move == null || !move.isLaterThan(known))) {

@@ -4,10 +4,8 @@ import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.Cause;
@@ -180,14 +178,12 @@ public final class EarlyNotices {
         // A charge that fails goes through all the parts that came before it.
         if (header.follows(RuleVersion.V0_7) && waiting.size() > MOST_IN_ORDER)
             waiting.sort(Comparator.comparing(notice -> !(notice instanceof Notice.Failed)));
-        List<Notice> taken = Notice.withoutDeparted(waiting);
+        List<Notice> taken = payments.departures.taken(waiting);
         payments.writer.together(payment, () -> taken.forEach(notice -> requireDone(
                 apply(key, queue, payment, notice, evidence, nets ? unposted.adding(notice) : Baseline.BEFORE))));
         PaymentTotals posted = unposted.since;
         if (posted != null && unposted.last != null)
             requireDone(payments.apply(journal.track(payment), unposted.last, evidence, (_, _) -> posted));
-        if (taken.size() < waiting.size())
-            payments.departures.passOver(payment, waiting.stream().filter(Predicate.not(Set.copyOf(taken)::contains)));
     }
 
     /**

@@ -169,7 +169,11 @@ public final class Payments {
             // So its sender can tell a hold that takes the charge from one that the charge has left.
             return notice instanceof Notice.Authorized && reply instanceof Reply.Kept ? Reply.OK : reply;
         }
-        if (notice instanceof Notice.Claim claim) return claims.keep(new OpenClaim(tracked.recorded().id(), claim));
+        if (notice instanceof Notice.Claim claim) {
+            Notice loss = made.processor() == null ? null : claim.loss();
+            Reply reply = loss == null ? Reply.OK : apply(tracked, loss, evidence, early);
+            return isDone(reply) ? claims.keep(new OpenClaim(tracked.recorded().id(), claim)) : reply;
+        }
         if (notice instanceof Notice.Authorized) {
             indexCharge(notice, tracked.recorded());
             return Reply.OK;
@@ -241,7 +245,8 @@ public final class Payments {
                     .anyMatch(named -> named != null && named.id().equals(charge));
             case Sequel.Captured(TransactionId payment) -> hasHeardOf(journal.read(payment.position()), charge);
             case Sequel.Totalled(PaymentState state, _) ->
-                state.attempts().stream().anyMatch(attempt -> attempt.charge().id().equals(charge));
+                state.attempts().stream()
+                        .anyMatch(attempt -> attempt.charge().id().equals(charge) && !attempt.isOnlyClaimed());
             default -> false;
         };
     }
@@ -513,7 +518,7 @@ public final class Payments {
     /** For a notice whose sender has not been told the sale's id, since the key will expire, and for a debit. */
     private void indexCharge(Notice notice, Recorded sale) {
         Charge charge = Notice.chargeOf(notice);
-        if (charge != null && !charge.id().isEmpty())
+        if (charge != null && !charge.id().isEmpty() && !(charge.isBare() && notice.isRefundOrDispute()))
             journal.index.add(SearchBy.CHARGE, charge.id(), sale.time(), sale.position());
     }
 
