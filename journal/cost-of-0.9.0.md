@@ -2,6 +2,22 @@
 
 Each bug's own file says what its fix costs in waits or formats. This page has the costs that were timed.
 
+## All the fixes together
+
+Release 0.8.0 against 10e52805c, in turn, on one machine of 32 cores with three nodes. The load was `payledger bench --client --rate 25000,150000 --warm-up 15 --seconds 20 --customers 200000`,
+and every answer and final balance was right. Times are in ms.
+
+| | 0.8.0 | With the fixes |
+|---|---|---|
+| Seconds for which the machine's cores waited for their host | 49 / 0.7 / 0.8 | 4.8 / 0.7 / 1.3 |
+| 25,000 a second: median | 8.3 / 6.2 / 6.3 | 8.7 / 7.3 / 7.3 |
+| p99 | 28.0 / 14.3 / 15.0 | 19.8 / 16.6 / 18.2 |
+| 150,000 a second: median | 18.9 / 15.6 / 13.0 | 15.1 / 13.2 / 13.2 |
+| p99 | 113.6 / 36.6 / 31.3 | 37.3 / 36.2 / 30.4 |
+| Nodes' CPU for a payment, µs | 87.3 / 78.5 / 77.3 | 82.1 / 81.6 / 82.5 |
+
+The ranges overlap. The two quiet pairs suggest 1 ms more in the median at 25,000, which the second fsync explains, and 4 to 7% more CPU at 150,000.
+
 ## Recording every commit
 
 This is [the second fsync](one-fsync.md#taken-out-in-090) by itself: the commit before it against its own, in turn, on one machine of 32 cores with three nodes. The load was
