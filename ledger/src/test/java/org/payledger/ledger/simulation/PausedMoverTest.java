@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.janitor.Janitor;
 import org.payledger.ledger.model.SlotMap;
@@ -22,13 +23,38 @@ final class PausedMoverTest extends ForcedLedger {
     @ParameterizedTest
     @MethodSource("pauses")
     void aMoverThatWasPausedThroughALossBeginsNoNeedlessMending(int pausedAfterMicros) {
+        PausingPort port = beginMove();
+        world.pass(pausedAfterMicros);
+        pauseThroughALoss(port);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 400, 800, 1600})
+    void norDoesOneWhoseTargetHasHeardOfTheHandover(int pausedLaterMicros) {
+        PausingPort port = beginMove();
+        for (int looks = 0; !hasTargetHeard(); looks++) {
+            assertThat(looks).as("looks for the handover").isLessThan(10_000);
+            world.pass(50);
+        }
+        world.pass(pausedLaterMicros);
+        pauseThroughALoss(port);
+    }
+
+    private PausingPort beginMove() {
         open(RuleVersion.LATEST);
         PausingPort port = new PausingPort(world);
         int slot = SlotMap.slotOf(shop);
         new Gateway(port, world.rules, world::map).moveSlots(slot, slot + 1, THIRD);
-        world.pass(pausedAfterMicros);
+        return port;
+    }
+
+    private boolean hasTargetHeard() {
+        return !world.shard(THIRD).milestones().handovers().isEmpty();
+    }
+
+    private void pauseThroughALoss(PausingPort port) {
         port.pause();
-        if (world.shard(THIRD).milestones().handovers().isEmpty()) {
+        if (!hasTargetHeard()) {
             loser.loseAllBut(surviving);
             mend();
         } else {

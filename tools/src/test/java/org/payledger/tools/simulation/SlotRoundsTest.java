@@ -72,6 +72,18 @@ final class SlotRoundsTest {
         }
     }
 
+    /** The count rises with each short pause, and on an empty ledger each source makes only a move or two. So it takes many sources. */
+    @Test
+    void moreThanEightSourcesMoveAtOnceWhilePausesAreShort() {
+        try (var script = new Script(1, Plan.calm(3, 3, 32))) {
+            script.change(0, map -> map.withShards(40));
+            for (int looks = 0; sources(script).size() <= 8; looks++)
+                assertThat(looks).as("looks for nine moves at once").isLessThan(30_000);
+            script.awaitWell();
+            assertThat(script.cluster.map().areSlotsEven()).isTrue();
+        }
+    }
+
     /** The shards that have a move under way, as one node has them. */
     private static Set<Integer> sources(Script script) {
         Set<Integer> sources = new TreeSet<>();
