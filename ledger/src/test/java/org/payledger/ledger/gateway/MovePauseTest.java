@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.gateway.calls.Futures;
+import org.payledger.ledger.gateway.janitor.Janitor;
 import org.payledger.ledger.gateway.moves.Pause;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.LedgerRules;
@@ -128,6 +129,21 @@ final class MovePauseTest extends LedgerScript {
         world.adoptMove(SlotMap.slotOf(ann), SlotMap.slotOf(ann) + 1, 3);
         sweepAfter(40 * DAY);
         assertThat(each(4200, i -> gateway.hasEndedUse(tag + i))).containsOnly(true);
+    }
+
+    @Test
+    void aJanitorCopiesTheSlotAgainOnlyOnceThePauseHasLostItsDriver() {
+        CompletableFuture<Runnable> held = port.holdReply(1, Query.Packed.class::isInstance);
+        moveTheSlot();
+        world.await(held);
+        Janitor janitor = new Janitor(gateway, 1);
+        janitor.run();
+        world.pass(600_000);
+        assertThat(world.shard(3).slots().shardOf(SlotMap.slotOf(ann))).isEqualTo(1);
+        world.send(1, new Command.Tick());
+        janitor.run();
+        world.pass(600_000);
+        assertThat(world.shard(3).slots().shardOf(SlotMap.slotOf(ann))).isEqualTo(3);
     }
 
     private List<Outcome<Recorded>> pay(int count) {
