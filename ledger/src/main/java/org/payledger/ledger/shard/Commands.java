@@ -156,11 +156,11 @@ final class Commands {
             case Command.Gather gather -> state.spans.gather(gather);
             case Command.GatherSales gather -> state.spans.gather(gather);
             case Command.Dated dated ->
-                state.fences.isOutdated(dated.since()) ? state.fences.refusal() : apply((Command) dated.command());
-            case Command.Ask ask -> state.fences.isOutdated(ask.evidence())
+                state.fences.isOutdated(dated) ? state.fences.refusal() : apply((Command) dated.command());
+            case Command.Ask ask -> state.fences.isOutdated(ask.evidence(), ask.need().account())
                     ? state.fences.refusal()
                     : asUndoubtedHome(ask.need().account(), () -> state.spans.ask(ask));
-            case Command.Repay repay -> state.fences.isOutdated(repay.evidence())
+            case Command.Repay repay -> state.fences.isOutdated(repay.evidence(), repay.account())
                     ? state.fences.refusal()
                     : state.mending.asHome(repay.account(), () -> state.spans.repay(repay));
             case Command.Retire(String account, Link link) -> state.spans.retire(account, link);

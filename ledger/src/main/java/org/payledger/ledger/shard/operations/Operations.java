@@ -200,7 +200,7 @@ public final class Operations {
      */
     private Reply atHome(String id, long reservationTime, Function<Account, Reply> update) {
         int slot = SlotMap.slotOf(id);
-        if (!ownedSlots.owns(slot) || recovery.hasHadArrivalsSince(reservationTime))
+        if (!ownedSlots.owns(slot) || recovery.mayHaveArrivedSince(id, reservationTime))
             return new Reply.Elsewhere(ownedSlots.map().shardOf(slot));
         Account account = book.find(id);
         if (account == null) return Reply.Refused.of(Refusal.Reason.ACCOUNT_NOT_FOUND, id);

@@ -1,5 +1,6 @@
 package org.payledger.ledger.shard.recovery;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -7,10 +8,12 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.codec.Codec;
 import org.payledger.codec.Since;
 import org.payledger.ledger.model.Hashes;
+import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Doubt;
 import org.payledger.ledger.protocol.Evidence;
 import org.payledger.ledger.protocol.Milestones;
+import org.payledger.ledger.protocol.Move;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.keys.KeyBook;
 import org.payledger.ledger.shard.state.Header;
@@ -29,15 +32,27 @@ import org.payledger.ledger.store.Table;
  * what it passes on. That holds whatever the clocks say. The log entries of cluster version 4 have no passwords.
  */
 public final class Fences {
+    /** In a growth that is several seconds' worth, which is far longer than a request needs. */
+    private static final int MOST_ARRIVALS = 32;
+
     private record Fence(Doubt doubt, long until) {}
 
+    /** It outdates only what was learned of the accounts in its slots. Otherwise a growth would starve a new shard's other requests. */
+    private record Arrival(int from, int to, long time) {
+        boolean brought(String account) {
+            int slot = SlotMap.slotOf(account);
+            return slot >= from && slot < to;
+        }
+    }
+
     /**
-     * @param latest the time of the latest fence, or of the latest arrival of slots, whose source may have had one
+     * @param latest the time of the latest fence, or of the latest arrival of slots that is not listed, whose source may have had one
      * @param everyReservationBefore earlier reservations are fenced whatever their slot
      * @param password null while no forced quorum has touched the shard
+     * @param arrivals those since {@code latest}, in order, or null if there are none
      */
     private record Stored(List<Fence> all, long latest, long everyReservationBefore,
-            @Since(5) @Nullable Long password) {}
+            @Since(5) @Nullable Long password, @Since(9) @Nullable List<Arrival> arrivals) {}
 
     private final Rows<Stored> rows;
     private final Header header;
@@ -64,7 +79,7 @@ public final class Fences {
     }
 
     private static Stored read(Rows<Stored> rows) {
-        return Objects.requireNonNullElse(rows.get(RowKeys.FENCES), new Stored(List.of(), 0, 0, null));
+        return Objects.requireNonNullElse(rows.get(RowKeys.FENCES), new Stored(List.of(), 0, 0, null, null));
     }
 
     public @Nullable Long password() {
@@ -105,17 +120,48 @@ public final class Fences {
         return knownSince == Long.MAX_VALUE;
     }
 
-    boolean hasChangedSince(long time) {
-        return time <= state.latest;
+    /** Whether a fence has gone up, or an account's home may have arrived, after a time. The empty name is no account's. */
+    boolean hasChangedAfter(long time, String account) {
+        if (time < state.latest) return true;
+        return time < latestChange() && !account.isEmpty()
+                && arrivals().stream().anyMatch(arrival -> time < arrival.time && arrival.brought(account));
     }
 
-    /** Whether what a node learned since this time may be from a lost log entry. */
-    public boolean isOutdated(long since) {
-        return since < state.latest || since < knownSince;
+    private long latestChange() {
+        return state.arrivals == null ? state.latest : state.arrivals.getLast().time;
     }
 
+    /** Whether what a node learned for a command may be from a lost log entry. */
+    public boolean isOutdated(Command.Dated dated) {
+        return switch (dated.command()) {
+            case Command.Open(Evidence.Opening opening) -> isOutdated(dated.since(), opening.account());
+            case Command.Gather gather -> isOutdated(dated.since(), gather.account());
+            case Command.GatherSales gather -> isOutdated(dated.since(), gather.account());
+            default -> dated.since() < latestChange() || dated.since() < knownSince;
+        };
+    }
+
+    /** The same for a command's evidence. */
     public boolean isOutdated(List<Evidence> evidence) {
-        return !evidence.isEmpty() && evidence.getFirst() instanceof Evidence.Dated(long since) && isOutdated(since);
+        if (evidence.isEmpty() || !(evidence.getFirst() instanceof Evidence.Dated(long since))) return false;
+        for (Evidence item : evidence) {
+            if (isOutdated(since, item.account())) return true;
+        }
+        return false;
+    }
+
+    /** The same for a command that itself tells of an account. */
+    public boolean isOutdated(List<Evidence> evidence, String account) {
+        return isOutdated(evidence) || (!evidence.isEmpty() && evidence.getFirst() instanceof Evidence.Dated(long since)
+                && isOutdated(since, account));
+    }
+
+    private boolean isOutdated(long since, String account) {
+        return since < knownSince || hasChangedAfter(since, account);
+    }
+
+    private List<Arrival> arrivals() {
+        return Objects.requireNonNullElse(state.arrivals, List.of());
     }
 
     /** The reply to what is barred or outdated. */
@@ -134,7 +180,14 @@ public final class Fences {
     }
 
     /** What was on its way to a home follows it here, past the fences of its source. */
-    void slotsArrived(Reply.Doubting source) {
+    void slotsArrived(Move move, Reply.Doubting source) {
+        if (header.follows(RuleVersion.V0_9) && state.password == null && source.password() == null) {
+            List<Arrival> arrivals = new ArrayList<>(arrivals());
+            arrivals.add(new Arrival(move.from(), move.to(), header.clock));
+            long latest = arrivals.size() > MOST_ARRIVALS ? arrivals.removeFirst().time : state.latest;
+            save(new Stored(state.all, latest, state.everyReservationBefore, null, arrivals));
+            return;
+        }
         save(state.all, state.everyReservationBefore);
         if (source.password() != null) changePassword(source.password());
     }
@@ -149,7 +202,7 @@ public final class Fences {
         if (!header.follows(RuleVersion.V0_5)) return;
         long old = state.password == null ? 0 : state.password;
         save(new Stored(state.all, state.latest, state.everyReservationBefore,
-                Hashes.mix(Hashes.mix(old + salt) + header.clock)));
+                Hashes.mix(Hashes.mix(old + salt) + header.clock), state.arrivals));
         beginFrame();
     }
 
@@ -182,7 +235,7 @@ public final class Fences {
     }
 
     private void save(List<Fence> all, long everyReservationBefore) {
-        save(new Stored(all, header.clock, everyReservationBefore, state.password));
+        save(new Stored(all, header.clock, everyReservationBefore, state.password, null));
     }
 
     private void save(Stored next) {

@@ -134,8 +134,8 @@ public final class LostReservations implements MoveRecovery {
     }
 
     @Override
-    public boolean hasHadArrivalsSince(long time) {
-        return fences.hasChangedSince(time);
+    public boolean mayHaveArrivedSince(String account, long time) {
+        return fences.hasChangedAfter(time - 1, account);
     }
 
     @Override
@@ -308,7 +308,7 @@ public final class LostReservations implements MoveRecovery {
      */
     @Override
     public void received(Move move, Reply.Doubting from) {
-        fences.slotsArrived(from);
+        fences.slotsArrived(move, from);
         if (duty() == Duty.KEYS_AND_ACCOUNTS) beginDoubt(state.forcedQuorums, milestones.entry());
         Doubt doubt = state.doubt;
         Doubt source = from.doubt();

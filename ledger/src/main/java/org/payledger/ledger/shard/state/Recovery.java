@@ -34,8 +34,8 @@ public interface Recovery {
     /** Whether the reservation may have been lost, and the key reserved again. */
     boolean isFenced(int slot, long reservationTime);
 
-    /** Whether slots may have arrived, or a fence gone up, at or after a time. */
-    boolean hasHadArrivalsSince(long time);
+    /** Whether an account's home may have arrived, or a fence gone up, at or after a time. */
+    boolean mayHaveArrivedSince(String account, long time);
 
     /** Whether the present frame lacks the fencing token, so that its sender may be passing on what was lost. */
     boolean barsFrame();
