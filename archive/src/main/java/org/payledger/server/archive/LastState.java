@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Arbiter.History;
 import org.payledger.consensus.LogEntry;
 import org.payledger.consensus.LogMark;
-import org.payledger.consensus.LogRoom;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Milestones;
@@ -31,11 +30,10 @@ public final class LastState {
 
     /** Where and by what rules a state is rebuilt. It works beside {@code into}. */
     public record Site(Path into, LedgerRules rules, SlotMap genesis, RandomGenerator.SplittableGenerator random,
-            LogRoom room, Consumer<String> warn) {
+            ReplayBudget.Turn turn, Consumer<String> warn) {
         private Replay.Workshop workshop() {
             return new Replay.Workshop(into.resolveSibling(into.getFileName() + ".replay"), rules, genesis, random,
-                    warn,
-                    room);
+                    warn, turn);
         }
     }
 

@@ -7,13 +7,12 @@ import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.payledger.consensus.LogMark;
-import org.payledger.consensus.LogRoom;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
 
 /** Rebuilds a shard's state from an archive that may grow meanwhile. It blocks. */
 public record LiveCopy(ShardArchive archive, LedgerRules rules, SlotMap genesis,
-        RandomGenerator.SplittableGenerator random, LogRoom room) {
+        RandomGenerator.SplittableGenerator random, ReplayBudget.Turn turn) {
     /** A shard could gain entries as fast as they are replayed. */
     private static final int PASSES = 10;
 
@@ -26,7 +25,7 @@ public record LiveCopy(ShardArchive archive, LedgerRules rules, SlotMap genesis,
         Extent extent = archive.survey().stream().filter(each -> !each.checkpoints().isEmpty())
                 .max(Comparator.comparing(Extent::stretch, Stretch.BY_RANK))
                 .orElseThrow(() -> new IOException("it has no checkpoint of the shard"));
-        var workshop = new Replay.Workshop(checkpoint.resolveSibling("replay"), rules, genesis, random, _ -> {}, room);
+        var workshop = new Replay.Workshop(checkpoint.resolveSibling("replay"), rules, genesis, random, _ -> {}, turn);
         try (Replay replay = Replay.from(archive, extent.stretch(), extent.checkpoints().getLast(), workshop)) {
             for (int pass = 0; pass < PASSES; pass++) {
                 long last = lastIndexOf(extent.stretch());

@@ -14,7 +14,6 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.LogEntry;
 import org.payledger.consensus.LogMark;
-import org.payledger.consensus.LogRoom;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.shard.Shard;
@@ -77,24 +76,18 @@ final class Replay implements AutoCloseable {
      * @param directory is emptied first, and deleted afterwards
      * @param copied told of the bytes as they are fetched
      * @param threads fetch the files of a checkpoint
-     * @param room on a disk that replicas are using, or null
+     * @param turn on a node whose replicas are running, or null
      */
     record Workshop(Path directory, LedgerRules rules, SlotMap genesis, RandomGenerator.SplittableGenerator random,
-            LongConsumer copied, Consumer<String> warn, Executor threads, @Nullable LogRoom room) {
+            LongConsumer copied, Consumer<String> warn, Executor threads, ReplayBudget.@Nullable Turn turn) {
         /** For a running node. */
         Workshop(Path directory, LedgerRules rules, SlotMap genesis, RandomGenerator.SplittableGenerator random,
-                Consumer<String> warn, LogRoom room) {
-            this(directory, rules, genesis, random, _ -> {}, warn, Runnable::run, room);
+                Consumer<String> warn, ReplayBudget.Turn turn) {
+            this(directory, rules, genesis, random, _ -> {}, warn, Runnable::run, turn);
         }
 
         void requireRoomFor(Checkpoint checkpoint) throws IOException {
-            if (room == null) return;
-            long lacking = LogRoom.shortBytes(checkpoint.files().stream().mapToLong(Checkpoint.File::bytes).sum(),
-                    room.freeBytes());
-            if (lacking > 0) {
-                throw new IOException("the disk lacks room for the archive's checkpoint, by "
-                        + Math.ceilDiv(lacking, 1_000_000) + " MB");
-            }
+            if (turn != null) turn.reserve(checkpoint.files().stream().mapToLong(Checkpoint.File::bytes).sum());
         }
     }
 

@@ -11,12 +11,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import org.payledger.consensus.LogRoom;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.runtime.Loop;
 import org.payledger.server.archive.ArchiveSettings;
 import org.payledger.server.archive.ClusterArchive;
 import org.payledger.server.archive.LastState;
+import org.payledger.server.archive.ReplayBudget;
 import org.payledger.server.archive.ShardArchive;
 import org.payledger.server.cluster.Chore;
 import org.payledger.server.cluster.DependantsSurvey;
@@ -44,7 +44,7 @@ final class Copies {
 
     private final Loop loop;
     private final NodeDirectory directory;
-    private final LogRoom room;
+    private final ReplayBudget budget;
     private final Maps maps;
     private final Hosts hosts;
     private final ArchiveCheck check;
@@ -54,12 +54,12 @@ final class Copies {
     /** Whether it has deleted what an earlier process left. */
     private volatile boolean isCleared;
 
-    Copies(Loop loop, NodeDirectory directory, LogRoom room, Maps maps, Hosts hosts, ArchiveCheck check,
+    Copies(Loop loop, NodeDirectory directory, ReplayBudget budget, Maps maps, Hosts hosts, ArchiveCheck check,
             DependantsSurvey dependants) {
         this.dependants = dependants;
         this.loop = loop;
         this.directory = directory;
-        this.room = room;
+        this.budget = budget;
         this.maps = maps;
         this.hosts = hosts;
         this.check = check;
@@ -90,7 +90,7 @@ final class Copies {
             return opened(shard, POLLS)
                     .thenCompose(host -> check.insist(() -> dependants.of(shard).thenCompose(found -> {
                         check.misfits().remove(shard);
-                        var fetch = new Fetch(loop, maps, room, host, found, request, work, news);
+                        var fetch = new Fetch(loop, maps, budget, host, found, request, work, news);
                         return bringUp(new Job(host, asked.terms(), fetch,
                                 new Refit(dependants, found, check, fetch, directory.consensus()), news));
                     })));

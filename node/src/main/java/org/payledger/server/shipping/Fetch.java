@@ -12,12 +12,12 @@ import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.LogMark;
-import org.payledger.consensus.LogRoom;
 import org.payledger.ledger.gateway.recovery.Dependants;
 import org.payledger.ledger.protocol.Milestones;
 import org.payledger.runtime.Loop;
 import org.payledger.server.api.Times;
 import org.payledger.server.archive.LastState;
+import org.payledger.server.archive.ReplayBudget;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Maps;
 import org.payledger.server.host.ShardHost;
@@ -28,7 +28,8 @@ import org.payledger.storage.files.Disk;
  *
  * @param news for the operator
  */
-record Fetch(Loop loop, Maps maps, LogRoom room, ShardHost host, Dependants dependants, CopyRequest request, Path work,
+record Fetch(Loop loop, Maps maps, ReplayBudget budget, ShardHost host, Dependants dependants, CopyRequest request,
+        Path work,
         List<String> news) {
     private interface Work<T> {
         T in(LastState.Site site) throws IOException;
@@ -84,12 +85,15 @@ record Fetch(Loop loop, Maps maps, LogRoom room, ShardHost host, Dependants depe
 
     private <T> CompletableFuture<T> perform(Work<T> task) {
         ClusterMap map = maps.current();
-        var site = new LastState.Site(checkpoint(), map.rules(), map.genesis(),
-                new SplittableRandom(loop.random().nextLong()), room, warning -> news.add(warning + "."));
+        var random = new SplittableRandom(loop.random().nextLong());
         return loop.offload(Loop.Workers.URGENT, () -> {
+            // The command stays patient while the node fetches, and so also while this waits for its turn.
             request.answer(new CopyRequest.Answer(CopyRequest.Stage.FETCHING, List.of()));
             Disk.deleteTree(checkpoint());
-            return task.in(site);
+            try (var turn = budget.awaitTurn()) {
+                return task.in(new LastState.Site(checkpoint(), map.rules(), map.genesis(), random, turn,
+                        warning -> news.add(warning + ".")));
+            }
         });
     }
 

@@ -9,10 +9,11 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.payledger.consensus.LogRoom;
 import org.payledger.runtime.Loop;
 import org.payledger.server.archive.ArchiveSettings;
 import org.payledger.server.archive.LiveCopy;
+import org.payledger.server.archive.ReplayBudget;
+import org.payledger.server.archive.ShardArchive;
 import org.payledger.server.cluster.Chore;
 import org.payledger.server.cluster.Maps;
 import org.payledger.server.host.Hosts;
@@ -49,17 +50,17 @@ final class StateRepairs {
 
     private final Loop loop;
     private final Path work;
-    private final LogRoom room;
+    private final ReplayBudget budget;
     private final Maps maps;
     private final Hosts hosts;
     private final ArchiveCheck check;
     private final Map<Integer, Case> cases = new ConcurrentSkipListMap<>();
     private boolean busy = true;
 
-    StateRepairs(Loop loop, Path work, LogRoom room, Maps maps, Hosts hosts, ArchiveCheck check) {
+    StateRepairs(Loop loop, Path work, ReplayBudget budget, Maps maps, Hosts hosts, ArchiveCheck check) {
         this.loop = loop;
         this.work = work;
-        this.room = room;
+        this.budget = budget;
         this.maps = maps;
         this.hosts = hosts;
         this.check = check;
@@ -118,14 +119,16 @@ final class StateRepairs {
     }
 
     private CompletableFuture<Boolean> repair(Case known, ArchiveSettings archive) {
-        var copy = new LiveCopy(check.at(archive.location()).shard(known.host.number()), maps.current().rules(),
-                maps.current().genesis(),
-                new SplittableRandom(loop.random().nextLong()), room);
+        ShardArchive shard = check.at(archive.location()).shard(known.host.number());
+        var random = new SplittableRandom(loop.random().nextLong());
         Path checkpoint = work.resolve("state");
         known.logWantedAfter = 0;
         return loop.offload(Loop.Workers.BACKGROUND, () -> {
             Disk.deleteTree(work);
-            return copy.writeTo(checkpoint, index -> known.logWantedAfter = index);
+            try (var turn = budget.awaitTurn()) {
+                return new LiveCopy(shard, maps.current().rules(), maps.current().genesis(), random, turn)
+                        .writeTo(checkpoint, index -> known.logWantedAfter = index);
+            }
         }).thenCompose(mark -> {
             CompletableFuture<Boolean> mending = known.host.equals(hosts.get(known.host.number()))
                     ? known.host.replica().appliedLog().mend(mark, checkpoint)
