@@ -10,8 +10,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,6 +32,7 @@ import org.payledger.storage.files.Disk;
 @Timeout(1800)
 class ImportCrashTest {
     private static final int STRIDE = Integer.getInteger("import.stride", 151);
+    private static final Pattern RANDOM_NAME = Pattern.compile("[0-9a-f][0-9a-f-]{7,}");
     private static final int FILES = 2;
     private static final long CUT_OVER_MICROS = Instant.parse("2025-03-01T00:00:00Z").toEpochMilli() * 1000;
 
@@ -37,7 +41,8 @@ class ImportCrashTest {
     private record Result(List<Long> digests, List<String> ids) {}
 
     private final List<Image> images = new ArrayList<>();
-    private int changes;
+    /** How often each change has come. The threads' order varies, so a crash goes by that and not by the count of all changes. */
+    private final Map<String, Integer> steps = new HashMap<>();
 
     @Test
     void everyCrashLeadsToTheLedgerOfAnUndisturbedRun(@TempDir Path root) throws Exception {
@@ -57,12 +62,15 @@ class ImportCrashTest {
         }
         disk.watch((change, path) -> {
             boolean isOfAStore = path.toString().matches(".*/(shard|index)-[0-9].*");
-            changes++;
-            if (isOfAStore && changes % STRIDE != 0) return true;
-            String moment = " before change " + changes + ", " + change + " " + path;
-            if (STRIDE == 1 || changes % 2 == 0)
+            String step = change + " " + RANDOM_NAME.matcher(path.toString()).replaceAll("*");
+            int times = steps.merge(step, 1, Integer::sum);
+            var dice = new SplittableRandom(31L * step.hashCode() + times);
+            if (isOfAStore && dice.nextInt(STRIDE) != 0) return true;
+            boolean losesPower = Math.floorMod(step.hashCode() + times, 2) == 0;
+            String moment = " before " + step + ", time " + times;
+            if (STRIDE == 1 || losesPower)
                 images.add(new Image("a power loss" + moment, disk.afterPowerLoss(disk.root())));
-            if (STRIDE == 1 || changes % 2 == 1) {
+            if (STRIDE == 1 || !losesPower) {
                 var killed = new SimulatedDisk(new SplittableRandom(1), () -> false);
                 killed.rewind(disk.snapshot());
                 images.add(new Image("a kill" + moment, killed.root()));
@@ -74,7 +82,7 @@ class ImportCrashTest {
         Result undisturbed = resultIn(move, disk.root());
 
         assertThat(images).hasSizeGreaterThan(50);
-        System.out.println("Resuming from " + images.size() + " crashes among " + changes + " changes");
+        System.out.println("Resuming from " + images.size() + " crashes");
         while (!images.isEmpty()) {
             Image image = images.removeLast();
             try {
