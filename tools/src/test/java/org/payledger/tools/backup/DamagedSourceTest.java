@@ -158,7 +158,7 @@ class DamagedSourceTest {
         Instant served;
         try (TestCluster old = ledgers.startNew("old")) {
             folder = ledgers.folderOf(old);
-            await(old, "restorable_until");
+            openAndArchive(old, "early");
             old.run("cluster", "archive", next.toString());
             await(old, "restorable_until");
             served = openAndArchive(old, "late");
@@ -166,7 +166,9 @@ class DamagedSourceTest {
         // As if the archive had been down.
         Disk.deleteTree(folder.resolve("moves"));
 
-        assertThat(refusedEnd()).isBefore(served);
+        Instant end = refusedEnd();
+        assertThat(end).isBefore(served);
+        assertACopyEndsAt(end);
         assertThat(refusedEnd("--accept-loss-after=" + served)).isBefore(served);
         TestCluster.Run done = ledgers.restoreAsGiven("new", "--take-over", "--from", next,
                 "--accept-loss-after=" + served);
@@ -199,8 +201,7 @@ class DamagedSourceTest {
         assertThat(refusedEnd("--accept-loss-after=" + end.plusNanos(1000))).isEqualTo(end);
         assertThat(ledgers.restoreAsGiven("new", "--from", archive, "--accept-loss-after", end).err())
                 .contains("needs --take-over");
-        assertThat(ledgers.restoreAsGiven("copy", "--copy", "--from", archive).out())
-                .contains("as of " + Times.format(ChronoUnit.MICROS.between(Instant.EPOCH, end)), "ends early");
+        assertACopyEndsAt(end);
         TestCluster.Run done = ledgers.restoreAsGiven("new", "--take-over", "--from", archive, "--accept-loss-after",
                 end);
         assertThat(done.status()).as("%s", done).isZero();
@@ -216,6 +217,18 @@ class DamagedSourceTest {
         Instant time = cluster.client().build().snapshot().asOf();
         await(cluster, "restorable_until", time);
         return time;
+    }
+
+    /** A copy cannot tell that its source ends early, so it must say where that is, hold all up to there, and fence nothing. */
+    private void assertACopyEndsAt(Instant end) throws IOException, InterruptedException {
+        TestCluster.Run run = ledgers.restoreAsGiven("copy", "--copy", "--from", archive);
+        assertThat(run.status()).as("%s", run).isZero();
+        assertThat(run.out()).contains("as of " + Times.format(ChronoUnit.MICROS.between(Instant.EPOCH, end)),
+                "ends early");
+        assertThat(find(archive, "/claims/.*")).isEmpty();
+        try (TestCluster copy = ledgers.start("copy")) {
+            assertThat(List.of(has(copy, "early"), has(copy, "late"))).containsExactly(true, false);
+        }
     }
 
     /** Returns the time that a takeover offers, which must be refused and leave no trace. */
