@@ -2,16 +2,17 @@ package org.payledger.tools.simulation;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.IntToLongFunction;
 import java.util.random.RandomGenerator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.payledger.consensus.core.Lineage;
@@ -31,14 +32,16 @@ import org.payledger.tools.simulation.Durability.StoredLog;
 final class ArchivedCopies {
     private record Asked(NodeProcess node, CopyRequest request, long atNanos) {}
 
+    private static final Pattern ANSWER = Pattern.compile("archive-answer-([0-9]+)\\.draft");
+
     private final Cluster cluster;
     private final RandomGenerator random;
     private final Map<Integer, Asked> asked = new HashMap<>();
     private final Map<Integer, ArchiveTerms> terms = new HashMap<>();
     /** The answers that a command has read, or that have excused a force request. */
     private final Map<Holder, CopyRequest.Answer> heard = new HashMap<>();
-    /** As of the last look before an answer, since the seed may do further damage between that answer and the next look. */
-    private final Set<Holder> incomparable = new HashSet<>();
+    /** As of the moment of each one's answer, since a damaged archive may change before the next look. */
+    private final Map<Holder, Boolean> comparable = new HashMap<>();
 
     /** When each shard last had a leader. */
     IntToLongFunction ledNanos = _ -> 0;
@@ -55,14 +58,15 @@ final class ArchivedCopies {
             Asked open = asked.get(shard);
             if (open == null) {
                 terms.remove(shard);
-                incomparable.removeIf(copy -> copy.shard() == shard);
                 if (cluster.lineages.hasARivalThatLooksLater(shard))
                     cluster.diary.reached.add(Rare.ARCHIVE_ASKED_BESIDE_A_RIVAL);
                 else if (random.nextBoolean()) return true;
                 NodeProcess node = cluster.process(copies.get(random.nextInt(copies.size())).node());
                 var request = new CopyRequest(NodeProcess.directoryOn(node.machine.disk()), shard);
                 cluster.diary.rebuiltFromArchive.add(shard);
-                terms.put(shard, Cluster.naming(cluster.map(), null));
+                cluster.windows.beforeRename = this::noteIfAnswered;
+                terms.put(shard, Optional.ofNullable(cluster.bucket.stale).flatMap(StaleArchives::draw)
+                        .orElse(Cluster.naming(cluster.map(), null)));
                 request.make(cluster.map(), termsFor(shard));
                 asked.put(shard, new Asked(node, request, cluster.scheduler.nowNanos()));
                 return false;
@@ -70,10 +74,16 @@ final class ArchivedCopies {
             if (open.node.isUp()) {
                 CopyRequest.Answer answer = open.request.outcome().orElse(null);
                 var copy = new Holder(open.node.id, shard);
-                boolean wasComparable = !incomparable.remove(copy);
-                if (answer == null) {
-                    if (cluster.bucket.isDamaged() && !isComparable(copy)) incomparable.add(copy);
-                    return false;
+                if (answer == null) return false;
+                if (StaleArchives.areNamedIn(termsFor(shard))) {
+                    // A node that knows of no other archive can only believe the operator.
+                    if (answer.stage() != CopyRequest.Stage.DONE
+                            || cluster.running().stream().anyMatch(node -> node.map().archive() == null)) {
+                        terms.put(shard, Cluster.naming(cluster.map(), null));
+                        open.request.make(cluster.map(), termsFor(shard));
+                        return false;
+                    }
+                    cluster.diary.reached.add(Rare.STALE_ARCHIVE_ACCEPTED);
                 }
                 if (answer.stage() == CopyRequest.Stage.UNDECIDED && termsFor(shard).preference() == null) {
                     terms.put(shard, Cluster.naming(cluster.map(),
@@ -87,7 +97,7 @@ final class ArchivedCopies {
                 }
                 if (answer.news().toString().contains("If that is only behind")
                         && termsFor(shard).preference() != ArchiveTerms.Preference.ARCHIVE) {
-                    Aftermath.require(!wasComparable || !isComparable(copy),
+                    Aftermath.require(!comparable.computeIfAbsent(copy, this::isComparable),
                             "only a copy that the archive cannot be compared with needs a preference: " + copy);
                     terms.put(shard, Cluster.naming(cluster.map(), ArchiveTerms.Preference.ARCHIVE));
                     open.request.make(cluster.map(), termsFor(shard));
@@ -108,6 +118,14 @@ final class ArchivedCopies {
         }
     }
 
+    private void noteIfAnswered(Path file, int node) {
+        Matcher answer = ANSWER.matcher(file.getFileName().toString());
+        if (!answer.matches()) return;
+        var copy = new Holder(node, Integer.parseInt(answer.group(1)));
+        comparable.remove(copy);
+        if (asked.containsKey(copy.shard()) && cluster.bucket.isDamaged()) comparable.put(copy, isComparable(copy));
+    }
+
     ArchiveTerms termsFor(int shard) {
         return terms.getOrDefault(shard, ArchiveTerms.WITHOUT);
     }
@@ -115,6 +133,8 @@ final class ArchivedCopies {
     /** Whether a fault of the archive, or something that the copy lacks, bears a refusal's words out. */
     boolean explains(Holder copy, String refusal, long givenNanos) {
         if (refusal.contains("still gets uploads")) return hasHadAnUpload(copy.shard(), givenNanos);
+        if (StaleArchives.lacksTheOrigin(cluster.bucket, termsFor(copy.shard())) && refusal.contains("origin is missing"))
+            return true;
         return namesAFault(refusal) || !isHeldBy(copy);
     }
 

@@ -40,6 +40,9 @@ final class Bucket {
     int chunkBytes = Archiving.DEFAULT.chunkBytes();
     @Nullable
     Duration evictAfter;
+    /** Null if the operator never names one. */
+    @Nullable
+    StaleArchives stale;
 
     private final Map<Integer, Long> failedNanos = new TreeMap<>();
     private final Scheduler scheduler;

@@ -106,6 +106,7 @@ final class Invariants {
         });
         Map<ShardHost, ReplicaStatus> seen = new HashMap<>();
         Set<ShardHost> proved = new HashSet<>();
+        var proofs = new ProofWatch();
         var zones = new Zones(cluster);
         var regions = new RegionRules(diary);
         node.process.checkAfterEachTurn(() -> {
@@ -122,6 +123,10 @@ final class Invariants {
                         || (proved.contains(host) && host.fitness().isTrusted());
                 diary.require(host.isProved() || !needsProof || !status.caughtUp() || hasWrongRows,
                         "A store keeps its proof", () -> "node " + node.id + " shard " + host.number());
+                diary.require(
+                        !mustGainAProof(node.id, host.number())
+                                || !proofs.isOverdue(host, cluster.scheduler.nowNanos()),
+                        "A copy from the archive gains a proof", () -> "node " + node.id + " shard " + host.number());
                 if (host.isProved() && status.caughtUp()) proved.add(host);
                 else
                     proved.remove(host);
@@ -156,6 +161,13 @@ final class Invariants {
     /** A restore and a rebuild from the archive bring no proof, and a lone replica's checkpoints carry none. */
     private boolean mayStartUnproved(int shard) {
         return cluster.wasRecovered || cluster.plan.replicas() == 1 || diary.rebuiltFromArchive.contains(shard);
+    }
+
+    /** A lone replica makes no such check, and one that cannot read its rows or finds wrong ones gets no proof. */
+    private boolean mustGainAProof(int node, int shard) {
+        return diary.rebuiltFromArchive.contains(shard) && cluster.plan.replicas() > 1 && !hasWrongRows
+                && !hasFalseFindings
+                && !mayBeRotten(node) && !excusesOf(node).contains(Excuse.DISK_ERRORS);
     }
 
     private Set<Excuse> excusesOf(int node) {

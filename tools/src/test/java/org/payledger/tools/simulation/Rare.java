@@ -46,7 +46,7 @@ enum Rare {
     // About one seed of losses in a thousand ends in this.
     STRANDED,
     // Only a seed of losses that has an archive can reach these.
-    COPY_FROM_THE_ARCHIVE, ARCHIVE_ASKED_BESIDE_A_RIVAL, RESTORED_IN_PLACE_OF_A_FORCE_REQUEST,
+    COPY_FROM_THE_ARCHIVE, STALE_ARCHIVE_ACCEPTED, ARCHIVE_ASKED_BESIDE_A_RIVAL, RESTORED_IN_PLACE_OF_A_FORCE_REQUEST,
     // This takes a survivor that was forced more often than the one for which it was given up.
     POWER_LOST_BESIDE_AN_EARLIER_SURVIVOR,
     // Few seeds should reach this.

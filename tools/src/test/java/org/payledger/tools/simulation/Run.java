@@ -51,6 +51,7 @@ final class Run {
         archives = new Archives(cluster, seed >= Eras.FIRST_SEED);
         audits = new Audits(cluster);
         nemesis = new Nemesis(cluster, traffic, backups);
+        if (seed >= StaleArchives.FIRST_SEED) cluster.bucket.stale = new StaleArchives(cluster, seed);
         if (HttpCallers.areIn(seed, plan)) {
             var http = new HttpCallers(cluster, cluster.scheduler.random().split());
             batches = new InterruptedBatches(cluster, traffic.callers, http, cluster.scheduler.random().split());

@@ -52,6 +52,13 @@ final class SimulationTest {
     }
 
     @Test
+    void aForceRequestThatNamesAStaleArchiveLosesNothingThatThePresentOneHolds() {
+        assertThat(LongStream.range(0, 60)
+                .mapToObj(number -> Run.ofLosses(StaleArchives.FIRST_SEED + number, _ -> {}, _ -> {}))
+                .anyMatch(result -> result.reached().contains(Rare.STALE_ARCHIVE_ACCEPTED))).isTrue();
+    }
+
+    @Test
     void keepsEveryPromiseWithCardPaymentsSplitsAndPayoutsOfWhatIsAvailable() {
         List<Run.Result> results = LongStream.range(0, 8).parallel()
                 .mapToObj(turn -> Run.of(Traffic.FIRST_SEED_WITH_CARDS + turn)).toList();

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ObjIntConsumer;
 import java.util.random.RandomGenerator;
 import org.payledger.simulator.Machine;
 import org.payledger.simulator.disk.Change;
@@ -18,6 +19,9 @@ final class Windows {
     /** A seed that kills does so once at one in this many of the windows that end in a sync. */
     private static final int AIM_ONE_IN = 4;
     private static final int MOST_KILLS = 12;
+
+    /** Hears of each file that a node is about to rename. */
+    ObjIntConsumer<Path> beforeRename = (_, _) -> {};
 
     private final Cluster cluster;
     private final RandomGenerator random;
@@ -58,6 +62,7 @@ final class Windows {
         if (change == Change.WRITE) return;
         cluster.diary.require(change != Change.RENAME || !machine.disk().isDirty(path),
                 "A file is synced before it is renamed", () -> text);
+        if (change == Change.RENAME) beforeRename.accept(path, machine.number());
         int times = seen.merge(window, 1, Integer::sum);
         // Seeds that have little but losses leave this costly check to the others.
         if (!cluster.plan.isOfLosses() && random.nextInt(times) == 0 && random.nextInt(times) < 2)
