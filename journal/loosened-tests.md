@@ -1017,3 +1017,15 @@ Most of these had failed on a host that lost a third of its processor time. [The
 | `StripeNamesTest.aMoveThatWasSavedBeforeVersion8…` | It had expected a bug, and now has two cases | As strict |
 | `BalanceCheck`, `TermsCheck`, `ListingCheck`, `BackOfficeCheck` | An `up_to` payout that took half of what was due had passed. They now demand all of it, and `owed` and `pending` | Stricter |
 | `CutOverTest`, `RegionCommandsTest` | They expect exit code 3 where an import cannot tell that it was overtaken, and `down` for a dead region | As strict, for changed promises |
+
+## Judges of archives and imports that were made strict again in 0.9.0
+
+No second reader has seen these yet.
+
+| Test | Change |
+|---|---|
+| `DamagedSourceTest` | For an archive that was moved or put back, `restore --copy` must name the true end and fence nothing, and the started copy must hold exactly what came before that end |
+| The seeds' operator | From seed 160,000,000,000, half of the fetches first name an earlier copy of the archive. If the node accepts it, the force request names it too, and must still keep all that the present archive holds. A refusal for a missing origin counts as true if that copy has none |
+| The invariant "A copy from the archive gains a proof" | It is new, and ends the excuse of "A store keeps its proof" after 20 s. Lone replicas, disk errors and planted wrong rows are left out |
+| `ArchivedCopies` | With a damaged archive, a request for `--prefer` is judged as the node writes its answer, and no longer at either of two looks |
+| `ImportCrashTest` | A crash goes by the change, its path and how often that has come. Two runs chose the same 136 points. What other threads have written by then can still vary |

@@ -133,7 +133,8 @@ final class ArchivedCopies {
     /** Whether a fault of the archive, or something that the copy lacks, bears a refusal's words out. */
     boolean explains(Holder copy, String refusal, long givenNanos) {
         if (refusal.contains("still gets uploads")) return hasHadAnUpload(copy.shard(), givenNanos);
-        if (StaleArchives.lacksTheOrigin(cluster.bucket, termsFor(copy.shard())) && refusal.contains("origin is missing"))
+        if (StaleArchives.lacksTheOrigin(cluster.bucket, termsFor(copy.shard()))
+                && refusal.contains("origin is missing"))
             return true;
         return namesAFault(refusal) || !isHeldBy(copy);
     }

@@ -27,7 +27,8 @@ final class StaleArchives {
 
     /** Whether they name a copy from before the archive began. */
     static boolean lacksTheOrigin(Bucket bucket, ArchiveTerms terms) {
-        return areNamedIn(terms) && Objects.requireNonNull(bucket.apart.get(terms.location())).apply(0) instanceof SimulatedStore copy
+        return areNamedIn(terms)
+                && Objects.requireNonNull(bucket.apart.get(terms.location())).apply(0) instanceof SimulatedStore copy
                 && copy.namesWith("/origin").isEmpty();
     }
 
