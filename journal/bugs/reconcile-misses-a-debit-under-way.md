@@ -6,7 +6,8 @@
 
 **Cause.** The command then searches by the charge's id, and that found only the charge which had collected a payment.
 
-**Fix.** From cluster version 9 a debit is indexed when it is submitted, and the search returns its payment however it ends.
+**Fix.** From cluster version 9 a debit is indexed when it is submitted, and the search returns its payment however it ends. A tester, a model, found that this missed a debit whose submission was never heard of. So one that
+fails after it was booked counts too (`StripeBouncesTest.aSearchFindsABouncedDebitWhoseSubmissionWasNeverHeardOf`).
 
 **Test.** `ExpiredKeysTest.anUnlabelledRowFindsADebitThatHasNotSucceeded`.
 

@@ -26,6 +26,17 @@ class StripeBouncesTest extends StripeScript {
     }
 
     @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSearchFindsABouncedDebitWhoseSubmissionWasNeverHeardOf(boolean hearsOfSuccess) {
+        Sale sale = sale().submitDebit().succeed();
+        pushOnly(hearsOfSuccess ? "charge.succeeded" : "");
+        sale.bounce();
+        pushOnly("charge.failed");
+        assertThat(rig.node.get("/v1/payments?charge=" + sale.charge.getId()).json().required("data")).singleElement()
+                .matches(payment -> payment.required("id").asString().equals(id));
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"label", "stripe's id", "no id"})
     void aRefundThatFailedWithItsDebitStaysFailedAndHidesNoRefundOfTheCard(String recordedUnder) throws IOException {
         restart(false, false);
