@@ -136,7 +136,8 @@ final class BareShards implements SimulatedLedger {
         LongFunction<Duration> time = micros -> Collections
                 .min(List.of(Duration.of(micros, ChronoUnit.MICROS), LONGEST_SETTING));
         return new Rules(time.apply(rules.windowMicros()), time.apply(rules.retentionMicros()),
-                time.apply(rules.pendingMicros()), allowance, hiddenStops, false, false, Rules.DEFAULTS.clocks());
+                time.apply(rules.pendingMicros()), allowance, hiddenStops, false, false, Rules.DEFAULTS.clocks(),
+                Duration.ZERO);
     }
 
     Gateway anyGateway() {
@@ -206,7 +207,7 @@ final class BareShards implements SimulatedLedger {
 
     @Override
     public Rules rules() {
-        return rulesOf(plan.rules(), plan.allowance(), List.of()).asFinalized().with(clocks.all());
+        return rulesOf(plan.rules(), plan.allowance(), List.of()).asFinalized().with(clocks.all()).withLateness(LATEST);
     }
 
     @Override

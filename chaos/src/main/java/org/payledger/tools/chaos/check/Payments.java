@@ -184,6 +184,9 @@ final class Payments {
             // It may have been listed until a later copy was applied.
             if (rules.mustLapse(exchange.answered(), payment.made().start())) return;
             window = new Window(window.start(), Math.max(window.end(), listed.window.start()));
+        } else if (exchange.reply().status() == 202 && rules.mayLapse(exchange.sent(), payment.made().end())) {
+            // So it may have been until the network's own copy of it came.
+            window = new Window(window.start(), window.end() + rules.lateness().toNanos());
         }
         payment.facts().merge(notify.fact(), window, Window::firstOf);
     }

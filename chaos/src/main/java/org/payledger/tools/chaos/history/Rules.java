@@ -12,22 +12,27 @@ import java.util.List;
  * @param finalized whether it is known to have followed this release's rules from the start
  * @param upgrades whether it is known to have taken them up meanwhile
  * @param clocks by which sales age
+ * @param lateness how long after a request the network may still deliver a copy of it
  */
 public record Rules(Duration window, Duration retention, Duration pending, Duration allowance,
-        List<HiddenStop> hiddenStops, boolean finalized, boolean upgrades, List<HomeClock> clocks) {
+        List<HiddenStop> hiddenStops, boolean finalized, boolean upgrades, List<HomeClock> clocks, Duration lateness) {
     public static final Rules DEFAULTS = new Rules(Duration.ofDays(1), Duration.ofDays(30), Duration.ofDays(1),
-            Duration.ofHours(1), List.of(), false, false, List.of(HomeClock.STEADY));
+            Duration.ofHours(1), List.of(), false, false, List.of(HomeClock.STEADY), Duration.ZERO);
 
     public Rules asFinalized() {
-        return new Rules(window, retention, pending, allowance, hiddenStops, true, false, clocks);
+        return new Rules(window, retention, pending, allowance, hiddenStops, true, false, clocks, lateness);
     }
 
     public Rules asUpgrading() {
-        return new Rules(window, retention, pending, allowance, hiddenStops, false, true, clocks);
+        return new Rules(window, retention, pending, allowance, hiddenStops, false, true, clocks, lateness);
     }
 
     public Rules with(List<HomeClock> others) {
-        return new Rules(window, retention, pending, allowance, hiddenStops, finalized, upgrades, others);
+        return new Rules(window, retention, pending, allowance, hiddenStops, finalized, upgrades, others, lateness);
+    }
+
+    public Rules withLateness(Duration most) {
+        return new Rules(window, retention, pending, allowance, hiddenStops, finalized, upgrades, clocks, most);
     }
 
     /** Whether the window can have passed between two of the clients' times. */
