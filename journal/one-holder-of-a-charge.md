@@ -37,7 +37,7 @@ The copies under 16 keys, the stranded losses, the notices that a hold set aside
 The first version let a key label on an unlisted connected account hold the charge, though it confirms nothing. In 56 of 900 random stories on a real node, neither payment was then confirmed. Such a label now yields
 to a notified payment.
 
-A tester, a model, then broke it in four ways on a real node. The first three were new with the rule.
+A tester, a model, then broke it in five ways on a real node. The first three were new with the rule.
 
 | How it showed | Fix |
 |---|---|
@@ -45,6 +45,7 @@ A tester, a model, then broke it in four ways on a real node. The first three we
 | A departure dropped a notified failure that waited under the key | A notification that can confirm nothing is taken as it is |
 | A refused notification got `200 applied`, and its refund left no trace | It gets 404, and a refund or dispute is listed by itself |
 | A labelled charge confirmed two payments whose processor had another name than `stripe` | The first such notification is noted too, and a label starts from it |
+| A retry or a copy of a notification found the move saved, and confirmed the payment before the file's bounce or total had been sent | The file is delivered again unless the payment itself shows the charge |
 
 `StripeClaimsTest` has a case for each.
 

@@ -64,7 +64,9 @@ record ChargeClaim(BackgroundGateway ledger, ChargeFiles files, Function<Envelop
         if (standing != Standing.GRANTED)
             return sale != null && naming.hasThisCharge(sale) ? Standing.GRANTED : standing;
         if (!leads.setName(claimant) || !opened.stream().allMatch(one -> tell(one, claimant))) return null;
-        leads.openFiles(files, charge).forEach(one -> deliverNews(one.file));
+        // A file may name its payment before that has its notices, so only the payment can show that it has them.
+        boolean mayLackAll = sale != null && !naming.hasThisCharge(sale);
+        leads.openFiles(files, charge).forEach(one -> deliverNews(one.file, mayLackAll));
         return standing;
     }
 
@@ -123,7 +125,7 @@ record ChargeClaim(BackgroundGateway ledger, ChargeFiles files, Function<Envelop
     private @Nullable Standing grantBeforeVersion9(Leads leads) {
         if (!leads.setName(name)) return null;
         for (OpenFile opened : leads.openFiles(files, charge)) {
-            ChargeFile file = deliverNews(opened.file)
+            ChargeFile file = deliverNews(opened.file, false)
                     ? files.open(ledger, opened.file.account, charge).file
                     : opened.file;
             if (!file.lacksPayment()) new Naming(ledger, file).compareWith(name);
@@ -132,8 +134,8 @@ record ChargeClaim(BackgroundGateway ledger, ChargeFiles files, Function<Envelop
     }
 
     /** Returns whether there was any. */
-    private boolean deliverNews(ChargeFile file) {
-        boolean hasNews = file.hasUndelivered()
+    private boolean deliverNews(ChargeFile file, boolean mayLackAll) {
+        boolean hasNews = (mayLackAll ? file.hasAnyNews() : file.hasUndelivered())
                 && (file.name != null || new KnownCharges(ledger).candidates(file, files).best().isPresent());
         if (hasNews) follow(file, null);
         return hasNews;

@@ -364,7 +364,11 @@ final class ChargeFile {
 
     /** Whether it knows of money that has moved or of a failure, and no payment is known to have that. */
     boolean hasUndelivered() {
-        if (!payment.isEmpty() && !lacksPayment()) return !owed().isEmpty();
+        return !payment.isEmpty() && !lacksPayment() ? !owed().isEmpty() : hasAnyNews();
+    }
+
+    /** Whether it knows of money that has moved, or of a failure. */
+    boolean hasAnyNews() {
         return state.holdsMoney() || state.failed() || !isUntouched();
     }
 

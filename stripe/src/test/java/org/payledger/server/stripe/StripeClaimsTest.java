@@ -179,6 +179,27 @@ class StripeClaimsTest extends StripeScript {
         });
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void aCopyOfAPausedNotificationFreesNothingThatIsGone(boolean isLabelled, boolean bounces) throws IOException {
+        restart(false, false);
+        boolean paused = true;
+        for (int calls = 0; paused; calls++) {
+            String key = "shop-" + calls;
+            Sale sale = new Sale(rig.account, 5_000, "usd",
+                    isLabelled ? Map.of("payledger_key", "typo-" + calls) : Map.of()).submitDebit().succeed();
+            if (bounces) sale.bounce();
+            else
+                sale.refund(5_000);
+            pushAllBut("refund.created");
+            rig.payByCard(key, 5_000);
+            paused = rig.notifyPausing(key, sale, calls, () -> {
+                report("'type':'payment.succeeded'", key, sale);
+                assertThat(rig.available(key)).as(key).isZero();
+            });
+        }
+    }
+
     private int report(String fact, String key, Sale sale) {
         return new TestProcessor(rig.node).report("{'id':'n'," + fact + ",'payment_key':'" + key + "','charge':'"
                 + sale.charge.getId() + "','amount_captured':5000}");
