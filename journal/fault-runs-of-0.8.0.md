@@ -69,3 +69,13 @@ did not give the documented `skip-archive`. With more time, or that command, all
 
 `payledger chaos` passed with its defaults at d0b00fa0, with seed 70934028849, on 18 cores of a machine that lost about a sixth of its time to its host. It had 36 faults and 663,884 payments in 541 s, and the longest wait was 29 s.
 A run with payout terms passed at about 5b2c32a6, under a light load on three cores.
+
+## The failed seed, run again for 0.9.0
+
+`payledger chaos --seed 130000000001` ran on 799fc38cb, on eight cores of a machine whose host at times took a third of them. Its faults took 883 s, and it again did not settle.
+
+Twelve minutes later, its metrics showed what was left. Hardly any write was: about three came in five seconds. The backlog was all lists, of exceptions, payable amounts, statements and payments. The nodes answered about 50 of those a second, and refused 600 with 429.
+There were 21,816 open exceptions, so each of the load's lists of them takes many full pages. Most changes of leader were hand-overs to the node that the map prefers, and not elections.
+
+So the load's own lists, which it starts at a fixed rate however long they have become, outgrow slow cores. The run waits for them before it reads the money back, and so again did not judge the money.
+It should give up the reads that are left once it has missed its limit, and go on. That is not built.

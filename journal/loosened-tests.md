@@ -1029,3 +1029,23 @@ No second reader has seen these yet.
 | The invariant "A copy from the archive gains a proof" | It is new, and ends the excuse of "A store keeps its proof" after 20 s. Lone replicas, disk errors and planted wrong rows are left out |
 | `ArchivedCopies` | With a damaged archive, a request for `--prefer` is judged as the node writes its answer, and no longer at either of two looks |
 | `ImportCrashTest` | A crash goes by the change, its path and how often that has come. Two runs chose the same 136 points. What other threads have written by then can still vary |
+
+## The other tests that changed before 0.9.0
+
+Two readers, models that wrote none of the changes, read each change to an existing test or judge from ff9906f5a to 627cb80b2. Neither found a loosened test that hid a loss or a wrong balance.
+Where this section differs from an earlier one, it has the present state.
+
+| Test | Change | The reader's verdict |
+|---|---|---|
+| `HardshipTest`, `ManyShardsTest`, `Http2Test`, `Http2OverTlsTest`, `StalledCommandTest`, `DateConfirmation`, `CardStory`, `UnmatchedCheck` | Each has its old demand back, and no property exists for a test of stalls or of the time daemon | Stricter |
+| `RegionsTest.aPaymentTakesTwoRoundTrips…` | We put its quartile back to 34 ms. That passed, and then failed after an unrelated change: 4 of 24 seeds give 35, even with no stumbling. It is as it was in 0.8.0, and a new test holds twelve seeds together to 34 | Not read in this form |
+| `UntriedRowsTest.theArchiveHoldsNoRow…` | It passed by a check that only fitted the test | That check is gone, and the test is expected to fail again |
+| `ForceRequestJudge` | It excuses archived entries after a move that a jointly forced shard has lost, since [the product now gives those up](ending-a-joint-force.md) | **Looser,** and at first wider than that rule. It was narrowed, and not read again |
+| `Losses.leadsATiedShard`, `Archives.skipWhereAsked` | The operator corrects two tied clocks, and skips an archive whose origin and identity are both damaged | Both waits are by design. The first now acts only on the status's own line |
+| `Callers.awaitChain` | Across regions, the last reads have a limit for each, in place of two minutes for all | **Looser** in total. Their number is now bounded too |
+| `JudgeTest` | One case is excused where it was missing | **Looser,** since [the old demand was wrong](bugs/reconcile-rejects-unlabelled-debit-across-periods.md) |
+| `BackupTest` | Part of one case is skipped on a machine with a time daemon | Looser there. `TimeRoutesTest` has the same demand everywhere |
+| `ExpectedLeaps`, `TermsCheck`, `Stranding` | They judge by the true time, by records' times, and by balances | Stricter |
+
+No second reader has seen these: `Lineages.isAboutToBeLost`, [the network's late copy](bugs/judge-forgets-the-networks-copy.md), the simulated monotonic clock, `KeyExpiry`'s second branch,
+`SweepsTest.aDownShardGetsFewFrames…`, and the new cases of `PausedMoverTest`. `RegionRules.awaitFirstRegion` still stops the first region's stumbling.
