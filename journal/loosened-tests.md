@@ -1025,7 +1025,7 @@ No second reader has seen these yet.
 | Test | Change |
 |---|---|
 | `DamagedSourceTest` | For an archive that was moved or put back, `restore --copy` must name the true end and fence nothing, and the started copy must hold exactly what came before that end |
-| The seeds' operator | From seed 160,000,000,000, half of the fetches first name an earlier copy of the archive. If the node accepts it, the force request names it too, and must still keep all that the present archive holds. A refusal for a missing origin counts as true if that copy has none |
+| The seeds' operator | From seed 160,000,000,000, half of the fetches first name an earlier copy of the archive. If the node accepts it, the force request names it too, and must still keep all that the present archive holds. A refusal for a missing origin, or for a shard with no log, counts as true if that copy has none. Each of the two was added after seeds had failed |
 | The invariant "A copy from the archive gains a proof" | It is new, and ends the excuse of "A store keeps its proof" after 20 s. Lone replicas, disk errors and planted wrong rows are left out |
 | `ArchivedCopies` | With a damaged archive, a request for `--prefer` is judged as the node writes its answer, and no longer at either of two looks |
 | `ImportCrashTest` | A crash goes by the change, its path and how often that has come. Two runs chose the same 136 points. What other threads have written by then can still vary |

@@ -133,9 +133,7 @@ final class ArchivedCopies {
     /** Whether a fault of the archive, or something that the copy lacks, bears a refusal's words out. */
     boolean explains(Holder copy, String refusal, long givenNanos) {
         if (refusal.contains("still gets uploads")) return hasHadAnUpload(copy.shard(), givenNanos);
-        if (StaleArchives.lacksTheOrigin(cluster.bucket, termsFor(copy.shard()))
-                && refusal.contains("origin is missing"))
-            return true;
+        if (StaleArchives.bearOut(cluster.bucket, termsFor(copy.shard()), copy.shard(), refusal)) return true;
         return namesAFault(refusal) || !isHeldBy(copy);
     }
 

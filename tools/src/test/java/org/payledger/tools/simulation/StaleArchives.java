@@ -25,11 +25,14 @@ final class StaleArchives {
         return String.valueOf(terms.location()).startsWith(PREFIX);
     }
 
-    /** Whether they name a copy from before the archive began. */
-    static boolean lacksTheOrigin(Bucket bucket, ArchiveTerms terms) {
-        return areNamedIn(terms)
-                && Objects.requireNonNull(bucket.apart.get(terms.location())).apply(0) instanceof SimulatedStore copy
-                && copy.namesWith("/origin").isEmpty();
+    /** Whether they name a copy from before the archive or a shard's log began, and a refusal says just that. */
+    static boolean bearOut(Bucket bucket, ArchiveTerms terms, int shard, String refusal) {
+        if (!areNamedIn(terms)) return false;
+        var copy = (SimulatedStore) Objects.requireNonNull(bucket.apart.get(terms.location())).apply(0);
+        return (refusal.contains("origin is missing") && copy.namesWith("/origin").isEmpty())
+                || (refusal.contains("has no log of the shard") && copy.namesWith("/log/").stream()
+                        .noneMatch(name -> name.contains("/shard-" + shard + "/")
+                                || name.contains("/spare-" + shard + "/")));
     }
 
     /** Half of the time, makes such a copy and names it. */
