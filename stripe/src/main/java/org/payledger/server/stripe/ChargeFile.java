@@ -364,7 +364,7 @@ final class ChargeFile {
 
     /** Whether it knows of money that has moved or of a failure, and no payment is known to have that. */
     boolean hasUndelivered() {
-        return !payment.isEmpty() && !lacksPayment() ? !owed().isEmpty() : hasAnyNews();
+        return (!payment.isEmpty() && !lacksPayment()) ? !owed().isEmpty() : hasAnyNews();
     }
 
     /** Whether it knows of money that has moved, or of a failure. */
