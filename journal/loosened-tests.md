@@ -1049,3 +1049,6 @@ Where this section differs from an earlier one, it has the present state.
 
 No second reader has seen these: `Lineages.isAboutToBeLost`, [the network's late copy](bugs/judge-forgets-the-networks-copy.md), the simulated monotonic clock, `KeyExpiry`'s second branch,
 `SweepsTest.aDownShardGetsFewFrames…`, and the new cases of `PausedMoverTest`. `RegionRules.awaitFirstRegion` still stops the first region's stumbling.
+
+**A seed that still fails.** Restore seed 160200000474 says that a write did not survive. Its survivor was forced without the archive, on a clock a minute behind the lineage that it replaced, and the cluster was lost
+within seconds. The restore seems to be of the earlier lineage, while the judge finds its demands by ledger time alone. We have not proved that.
