@@ -71,7 +71,6 @@ public final class ReplayBudget {
     }
 
     private static InterruptedIOException interruption() {
-        Thread.currentThread().interrupt();
         return new InterruptedIOException("the node is stopping");
     }
 }
