@@ -93,10 +93,9 @@ final class Binding {
                 && attempts.stream().anyMatch(attempt -> attempt.processing() && isTrusted(attempt));
     }
 
-    /** The ids of the slow charges that are known to be this payment's. No other charge that an adapter has dated fails once it is booked. */
+    /** The ids of the slow charges that are known to be this payment's. */
     List<String> debits() {
-        return attempts.stream().filter(this::isTrusted).filter(attempt -> attempt.processing()
-                || (attempt.failed() && attempt.charge().captured() > 0 && attempt.charge().created() != 0))
+        return attempts.stream().filter(attempt -> attempt.processing() && isTrusted(attempt))
                 .map(attempt -> attempt.charge().id()).filter(id -> !id.isEmpty()).sorted().toList();
     }
 

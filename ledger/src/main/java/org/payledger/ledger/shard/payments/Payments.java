@@ -206,9 +206,7 @@ public final class Payments {
         if (!(reply instanceof Reply.Posted || reply instanceof Reply.Ok)) return reply;
         if (early != null
                 ? header.follows(RuleVersion.V0_7)
-                : (notice instanceof Notice.Processing
-                        || (notice instanceof Notice.Failed(Charge booked, _) && booked.captured() > 0))
-                        && header.follows(RuleVersion.V0_9)) {
+                : notice instanceof Notice.Processing && header.follows(RuleVersion.V0_9)) {
             indexCharge(notice, payment.recorded);
         }
         boolean followed = !misfit && (draft.attempt == PaymentPart.NO_CHARGE || after.matterOf(draft.attempt) == null);
