@@ -1052,3 +1052,5 @@ No second reader has seen these: `Lineages.isAboutToBeLost`, [the network's late
 
 **A seed that still fails.** Restore seed 160200000474 says that a write did not survive. Its survivor was forced without the archive, on a clock a minute behind the lineage that it replaced, and the cluster was lost
 within seconds. The restore seems to be of the earlier lineage, while the judge finds its demands by ledger time alone. We have not proved that.
+
+`WaitingForceRequestTest.twoShardsThatHaveYetToObey…` needs an old shard to obey before the new one, which its seed stopped giving. It now takes the first seed that does, with the same demands. No second reader has seen that.

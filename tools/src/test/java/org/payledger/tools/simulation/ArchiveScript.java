@@ -36,7 +36,11 @@ final class ArchiveScript implements AutoCloseable {
     }
 
     ArchiveScript(Plan plan, int clusterVersion) {
-        script = new Script(1, plan);
+        this(1, plan, clusterVersion);
+    }
+
+    ArchiveScript(long seed, Plan plan, int clusterVersion) {
+        script = new Script(seed, plan);
         cluster = script.cluster;
         bucket = cluster.bucket;
         store = bucket.store;

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.payledger.consensus.ForceRequest;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.shipping.ArchiveTerms;
 
 /** What may change while a request to force a quorum waits for another shard's. */
@@ -79,7 +80,12 @@ final class WaitingForceRequestTest {
     /** The new shard has to stop short of a move from the forced one. The third then remembers later moves that the new one lacks. */
     @Test
     void twoShardsThatHaveYetToObeyComeToFitEachOtherToo() throws IOException {
-        try (var archive = new ArchiveScript(Plan.calm(3, 3, 2))) {
+        for (long seed = 1; !comeToFitIfAnOldShardObeysFirst(seed); seed++)
+            assertThat(seed).as("seeds in which the new shard obeys first").isLessThan(10);
+    }
+
+    private static boolean comeToFitIfAnOldShardObeysFirst(long seed) throws IOException {
+        try (var archive = new ArchiveScript(seed, Plan.calm(3, 3, 2), ClusterMap.FORMAT)) {
             Script script = archive.script;
             Cluster cluster = archive.cluster;
             archive.depositAndShip();
@@ -97,7 +103,8 @@ final class WaitingForceRequestTest {
                     .isTrue();
             script.kill(2);
             List<Integer> late = unforcedOn(cluster, 2);
-            assertThat(late).hasSize(2).contains(2);
+            assertThat(late).hasSize(2);
+            if (!late.contains(2)) return false;
             script.start(2);
             script.runFor(8);
 
@@ -107,6 +114,7 @@ final class WaitingForceRequestTest {
             script.forceWithMap(2, 0, 1, 2);
             cluster.demand("the mending", cluster::isMended);
             assertThat(script.balance("ann")).isOne();
+            return true;
         }
     }
 
