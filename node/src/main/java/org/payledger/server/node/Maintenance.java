@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.janitor.Janitor;
@@ -23,6 +24,8 @@ final class Maintenance implements AutoCloseable {
     private static final Duration STOPWATCH_PERIOD = Duration.ofMillis(100);
     /** Expired keys leave the disk only at a checkpoint. */
     private static final Duration CHECKPOINT_PERIOD = Duration.ofMinutes(10);
+    /** Most new shards have slots sooner. */
+    private static final int SWEEPS_BEFORE_TELLING_TIME = 5;
 
     private final Hosts hosts;
     private final Gateway gateway;
@@ -32,12 +35,17 @@ final class Maintenance implements AutoCloseable {
     private final Map<Integer, Janitor> janitors = new HashMap<>();
     /** How often each shard had been forced when its janitor last ran. */
     private final Map<Integer, Integer> forcedWhenSwept = new HashMap<>();
+    private final Map<Integer, Integer> sweepsWithoutSlots = new HashMap<>();
+    private final IntConsumer tellTime;
     private final Chore sweeping;
     private final Chore hastening;
     private final Chore checkpointing;
     private final Chore timekeeping;
 
-    Maintenance(Loop loop, Hosts hosts, Gateway gateway, MedianClock clock, Maps maps, ChargeAdapter charges) {
+    /** @param tellTime brings the time to a shard that has no slots */
+    Maintenance(Loop loop, Hosts hosts, Gateway gateway, MedianClock clock, Maps maps, ChargeAdapter charges,
+            IntConsumer tellTime) {
+        this.tellTime = tellTime;
         this.charges = charges;
         this.maps = maps;
         this.clock = clock;
@@ -104,6 +112,10 @@ final class Maintenance implements AutoCloseable {
                 if (host.isUnsound()) janitor.noteUnsound();
                 forcedWhenSwept.put(host.number(), status.forcedQuorums());
                 janitor.run();
+            } else if (status.phase() == ReplicaStatus.Phase.LEADING
+                    && sweepsWithoutSlots.merge(host.number(), 1, Integer::sum) > SWEEPS_BEFORE_TELLING_TIME) {
+                // A restore may need it all the same, and ends at its time.
+                tellTime.accept(host.number());
             }
         }
     }

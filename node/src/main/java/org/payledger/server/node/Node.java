@@ -173,7 +173,7 @@ public final class Node {
         // The target of a shard's first move needs its janitor, and must be asked when a forced quorum is mended.
         maintenance = new Maintenance(loop, hosts,
                 gateway(loop, routing.portOn(loop), () -> maps.current().slotsAmongFounded()),
-                clock, maps, environment.charges());
+                clock, maps, environment.charges(), this::tellTimeIfIdle);
     }
 
     /** Starts to gossip, and to tell those who ask how this node is. */

@@ -1,8 +1,10 @@
 package org.payledger.tools.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.payledger.server.cluster.Placement;
@@ -26,6 +28,23 @@ final class FullDisksTest {
             script.awaitWell();
             assertThat(cluster.map().hasSlots(1)).isTrue();
             assertThat(script.node(2).report().problems()).isEmpty();
+        }
+    }
+
+    /** After a forced quorum of a later shard, a restore needs this one too, and can go no further than its clock. */
+    @Test
+    void aShardThatWaitsForItsSlotsKeepsTime() {
+        try (var script = new Script(1)) {
+            Cluster cluster = script.cluster;
+            cluster.machine(2).disk().setFreeBytes(0);
+            script.change(0, map -> map.withShards(2));
+            script.runFor(30);
+            var clocks = script.node(0).hosts().stream().map(host -> host.locally((shard, _) -> shard.clock()))
+                    .toList();
+            cluster.demand("both clocks", () -> clocks.stream().allMatch(CompletableFuture::isDone));
+            assertThat(cluster.map().hasSlots(1)).isFalse();
+            assertThat(clocks).hasSize(2);
+            assertThat(clocks.getLast().join()).isCloseTo(clocks.getFirst().join(), within(3_000_000L));
         }
     }
 
